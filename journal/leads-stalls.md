@@ -52,3 +52,7 @@ A model tried these on the real programs, unless the line says otherwise. One th
 | Cancelling the old Slurm job in a hand-over delays the restore by 30 s. A frozen leader of 8,192 nodes costs 10 to 14 s. | These were not run. Both waits end by themselves. |
 | Borrowing tries each spare of a dead rack. | By the code, [such a rack now comes last](bugs/borrowed-spares-leave-one-rack.md). It was not run. |
 | A firewall blocks only the connections between a rack and two others. | It showed, and is [fixed](bugs/rack-walled-from-its-partners.md). Thirteen other cuts and losses among 19 or 20 nodes each cost under 20 s. |
+| A node's own earlier saves, or copies that do not move, get a healthy node blamed. | Earlier saves did not, in 104 runs with a backlog. But [one slow save](bugs/one-slow-save-evicts-healthy.md) could, and [copies behind a firewall](bugs/rack-walled-from-its-partners.md) did. Both are fixed. |
+| In a backlog, a slow node is forgiven at each save after the first. | It showed in those runs, and is left. The others' times include their wait for it. To time each save apart would come close to [blaming a healthy node](bugs/one-slow-save-evicts-healthy.md). |
+| A start beside agents that thaw after a long freeze exits with 10. | It did not show in 50 runs: after 12 or 30 s of freeze, and with thaws from 0.3 to 33 s after the start. Sixteen aimed at the moment when the new agent takes the store. |
+| On a crowded machine, `lasting-refused-node` has four new epochs. | Four runs had none. By the code, the refused node claims one whenever the lease stands still for 1.25 s, and the others take the store back. Two stalls of the leader would so give four. That was not run. |

@@ -94,7 +94,7 @@ Models that had not written the changes found that these tests cover less than t
 
 Later testers, also models, left these without a script:
 
-- A node's own earlier saves, or copies that do not move, may get a healthy node blamed. With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.
+- With tiny racks, a lossy link may be blamed on the wrong one, and a save over it may record only its owner as a holder.
 - `diskless/pin.sh` failed once in CI, as its first drain ended, and its message was lost. Over 140 repeats passed. A call that came while copies waited for their look at the store would fit, and that has been fixed.
 
 Models that tried to break the latest fixes left these. They saw most of them only by reading.

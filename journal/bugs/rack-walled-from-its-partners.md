@@ -11,5 +11,6 @@ the plan differs between runs, and the saves go on if every walled node happens 
 That partner is only the last hedge, so after a stall with another cause it is seldom used. To make it the first would send many racks' copies to one.
 
 **Test.** The script failed in three runs of three before the fix. The saves now stop once, for about 9 s.
+It also passed once with resets in place of the drops, and once with walls between all three working racks.
 
 **Cost.** The node tries its usual partners again each minute, which held up the saves by 1.5 s. A new leader must see the stall again.
