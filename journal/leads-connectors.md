@@ -29,6 +29,7 @@ Models went through these. SCR 4fca9d45 and VeloC 7e9b3bd were read, and not run
 | `kedge files` takes a `%` in a parent directory for the rank. | Yes | `files-percent-in-parent.sh` passes. |
 | Records that are all later than every set, and that fall, pass with status 0. | Yes | A resume then lost rows. That is [fixed](bugs/countdown-mark-loses-rows.md). |
 | Another user's `kedge-aside` directory is believed. | Yes | Shown and [fixed](bugs/watch-reads-strangers-aside.md). |
+| A wildcard `--output` of monthly files stops the saves once a month is finished. | No | By the code it does, since that file never gets a later record. The message and the manual name `--output-flushed`. |
 | A submitted job inherits `KEDGE_STORE`. | Yes, with a launch's variables and no Slurm | It did not show. `kedge run` said that it had no store. |
 
 ## What Kedge cannot notice

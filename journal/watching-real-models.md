@@ -99,3 +99,7 @@ All 23 scripts of the rule's bugs keep their triggers, in the form that is still
 In single trials, jobs that 0.4.0 had saved for GROMACS and LAMMPS resumed exactly, and a rehearsal caught a mark in other units than the label.
 
 With these fixes the package had about 4,630 lines, and [trimming it](trimming-the-watcher.md) saved few.
+
+## Before release 0.6.0
+
+At commit 60b7cbd3, with `KILLS=8 SEED=56`, every compared file had the unbroken run's bytes: 3 of GROMACS, 1 of LAMMPS, 416 of OpenFOAM and 385 of the coupled toy. Neither Debian nor conda-forge has MITgcm, so it was not run. Nor was OpenFOAM in memory.

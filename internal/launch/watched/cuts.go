@@ -56,6 +56,15 @@ func (s searches) from(path, key string) (best cursor) {
 	return best
 }
 
+// launchedAs returns the size with which the launch found a file under another name, or 0.
+func (r *rotations) launchedAs(path string) int64 {
+	inode := stampOf(path).Inode
+	if at, was := r.launched[inode]; was && at.describes(path) {
+		return at.Bytes
+	}
+	return 0
+}
+
 // findCut fails if the launch's records fall, since no one cut could then part the earlier from the later.
 func (w *watcher) findCut(path, key string) (c cut, err error) {
 	f, info, err := open(path)
@@ -68,7 +77,7 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 	}
 	known := w.searches[path]
 	if known.cursors == nil {
-		known.cursors = map[string]cursor{}
+		known = searches{w.rotations.launchedAs(path), map[string]cursor{}}
 		w.searches[path] = known
 	}
 	at, o := known.from(path, key), w.matcher.output[w.matcher.outputOf(path)]

@@ -126,8 +126,12 @@ func (w *watcher) discard() {
 
 func (w *watcher) commit(o order) (report, error) {
 	defer w.discard()
+	marked, err := w.rotations.mark(w.matcher.naming.key(o.Label))
+	if err != nil {
+		return report{}, err
+	}
 	saved := record{Version: recordVersion, Patterns: savedPatterns{w.Restart, w.OutputFiles()}, Step: o.Step, Label: o.Label,
-		Slices: w.staged.slices, Dirs: w.inspected.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: w.marks, Superseded: o.Superseded}
+		Slices: w.staged.slices, Dirs: w.inspected.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: marked, Superseded: o.Superseded}
 	saved.Model.Read = o.Read
 	text, err := json.Marshal(saved)
 	if err == nil {

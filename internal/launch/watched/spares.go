@@ -55,6 +55,8 @@ func (t *trials) mendOutputs(all marks, key string) (notes []string, err error) 
 		o := restoredOutput{mark: m}
 		if o.real, err = vfs.Real(path); err != nil {
 			return notes, err
+		} else if err := t.node.rotations.makeSpare(path, spareOf(o.real), m); err != nil {
+			return notes, err
 		}
 		if m.describes(spareOf(o.real)) && !m.describes(path) {
 			spoilt := where([]string{o.real}, exists)
@@ -128,38 +130,39 @@ func (t *trials) keepSpares() (notes []string, err error) {
 		t.restored[path], t.node.marks[path], t.node.marked[path] = o, o.mark, stampOf(path)
 		if unix.Access(filepath.Dir(o.real), unix.W_OK) != nil {
 			continue // it is in an archive
-		} else if err := t.copySpare(o); err != nil {
+		} else if err := copyRows(t.node, o.real, spareOf(o.real), o.Bytes); err != nil {
 			return notes, fmt.Errorf("keep a copy of the saved rows of %s: %w; make room for %d bytes beside it", path, err, o.Bytes)
 		}
 	}
 	return notes, nil
 }
 
-func (t *trials) copySpare(o restoredOutput) error {
-	from, info, err := open(o.real)
+// copyRows copies the first bytes of an output, with its rights.
+func copyRows(w *watcher, output, copied string, length int64) error {
+	from, info, err := open(output)
 	if err != nil {
 		return err
 	}
 	defer from.Close()
-	holders, err := rights.Of(o.real, info)
+	holders, err := rights.Of(output, info)
 	if err != nil {
 		return err
 	}
-	root, err := os.OpenRoot(filepath.Dir(o.real))
+	root, err := os.OpenRoot(filepath.Dir(copied))
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	spare := filepath.Base(spareOf(o.real))
-	to, err := rights.Create(root, t.node.unfinished(spare))
+	spare := filepath.Base(copied)
+	to, err := rights.Create(root, w.unfinished(spare))
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyN(to, from, o.Bytes)
-	if err = cmp.Or(err, rights.Grant(root, t.node.unfinished(spare), info.Mode(), holders), to.Sync(), to.Close(), t.node.checkCurrent()); err != nil {
-		return errors.Join(err, root.Remove(t.node.unfinished(spare)))
+	_, err = io.CopyN(to, from, length)
+	if err = cmp.Or(err, rights.Grant(root, w.unfinished(spare), info.Mode(), holders), to.Sync(), to.Close(), w.checkCurrent()); err != nil {
+		return errors.Join(err, root.Remove(w.unfinished(spare)))
 	}
-	return cmp.Or(root.Rename(t.node.unfinished(spare), spare), vfs.Sync(root.Name()))
+	return cmp.Or(root.Rename(w.unfinished(spare), spare), vfs.Sync(root.Name()))
 }
 
 // judgeRestored ends the trial of the outputs that pass it. One that has no new record yet may still be opened, so its trial goes on.

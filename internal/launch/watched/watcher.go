@@ -38,10 +38,11 @@ type watcher struct {
 	replaced   map[string]*rights.Holders // of the files that were in its way, since 0.5.0 saved none
 	given      map[identity]bool          // those of its files that are watched for a reader
 	first      []*firststart.Keeper       // of the start notes, until a set is saved
-	signing    chan struct{}              // is full while a watcher that leaves is ending those
+	signing    chan struct{}              // is full while a watcher that leaves is ending those, or is copying an output
 	begunAnew  []string                   // the outputs that an earlier launch wrote over, while there is no checkpoint
 	brought    string                     // a restart file that the user has brought to any node, while there is none
 	trials     trials
+	rotations  rotations
 	observing  bool       // the program may have started
 	sizeLimits sizeLimits // of its processes
 	inspected  inspection
@@ -75,6 +76,7 @@ func newWatcher() *watcher {
 	w := &watcher{news: make(chan struct{}, 1), signing: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}, rhythms: rhythms{}}
 	w.connect = func(o client.Options) (keeper, error) { return client.Open(o) }
 	w.processes = func() []string { return processesOf(w.Run) }
+	w.rotations = rotations{node: w, held: map[string]*os.File{}, launched: map[uint64]mark{}}
 	w.vacate = w.awaitLeavers
 	return w
 }
@@ -149,7 +151,7 @@ func (w *watcher) close() {
 // lookAround tells the Session when to look at the sets. It rests at least four times as long as it works.
 func (w *watcher) lookAround() (r report, err error) {
 	began := time.Now()
-	if err = w.lister.list(); len(w.first) > 0 {
+	if err = cmp.Or(w.lister.list(), w.rotations.look()); len(w.first) > 0 {
 		w.sizeLimits.note(w.processes())
 	}
 	if w.matcher.naming == byRename {
@@ -224,6 +226,10 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 			r.Against = "the program still runs"
 		}
 		w.testify(&r)
+	case keepMoved:
+		w.signing <- struct{}{}
+		err = w.rotations.look()
+		<-w.signing
 	case leave:
 		w.endFirst(true)
 	}
@@ -246,6 +252,7 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	for path, bytes := range sizes {
 		at, _, _ := markOf(path, bytes) // without it, the file is read from its start
 		w.searches[path] = searches{bytes, map[string]cursor{floor: {mark: at, key: floor}}}
+		w.rotations.launched[at.Inode] = at
 	}
 	l := w.lister
 	l.start, l.strays, l.changed = floor, map[string]bool{}, time.Now()
@@ -302,6 +309,7 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })
 	}
 	w.overlaps.release(floor)
+	w.rotations.release(floor)
 	r.Notes, err = w.trials.keepRemade()
 	err = cmp.Or(err, w.lister.release(floor))
 	if err := w.lister.prune(superseded); err != nil {

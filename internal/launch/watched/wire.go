@@ -47,6 +47,7 @@ const (
 	greet                 // only answer
 	census                // say whether the program has gone from this node
 	leave                 // it has from all, so end the start notes
+	keepMoved             // copy any output that the program has just moved away
 )
 
 type order struct {
@@ -83,7 +84,7 @@ type greeting struct {
 // report is a watcher's answer to an order, or else only its news.
 type report struct {
 	Answer  bool
-	Parting bool         // to census or leave
+	Parting bool         // to census or a later verb
 	Stirred bool         // its sets have changed
 	Strays  []string     // new files that match nothing
 	Failed  string       // the watcher cannot go on
