@@ -28,6 +28,6 @@ Only the last was built.
 | There is none, or another rank routed the path too. | As the rank found it | The same. |
 | The same. | Changed | It fails, and names both ways on. |
 
-A directory gets no note. The last row uses the state `doubted` in `.kedge-placed`, and the request is a new verb, `INQUEST`, between a rank and its agent. An older agent refuses that verb, which leaves no note.
+A directory goes by the sums for its whole tree. The last row uses the state `doubted` in `.kedge-placed`, and the request is a new verb, `INQUEST`, between a rank and its agent. An older agent refuses that verb, which leaves no note.
 
-A program that the rank has started, and that first writes the file after the rank's death, still passes for the user. So does any write to a path that was not routed.
+A note of no change waits for the rank's process group to end. A child that has left that group, and first writes the file after the rank's death, still passes for the user. So does any write to a path that was not routed.

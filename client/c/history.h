@@ -57,9 +57,9 @@ int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
 int kedge_list_versions(kedge_t *k, const char *name, kedge_kept_t **kept, int64_t **versions, size_t *count);
 /* Pins the newer checkpoints, and does as `kedge rollback` does. That ends the run. */
 int kedge_roll_back(kedge_t *k, int64_t id);
-/* If this process dies, its agent makes note a symbolic link whose text is the file's size and time then, as "BYTES MTIME_NS".
- * Both paths are absolute. Empty ones take back all such requests. */
-int kedge_note_at_death(kedge_t *k, const char *note, const char *file);
+/* If this process dies, its agent makes note a symbolic link whose text is "BYTES MTIME_NS", the sums for all that is at or below file.
+ * While those are as given, it waits for the process's group to end. Both paths are absolute. Empty ones take back all such requests. */
+int kedge_note_at_death(kedge_t *k, const char *note, const char *file, uint64_t bytes, uint64_t mtime_ns);
 /* Deletes the files that a checkpoint call has left for a second try, and forgets their names. */
 void kedge_discard_files(kedge_t *k);
 /* How many ranks the run has, and which this is, as its options or its launcher said. */

@@ -67,7 +67,7 @@ enum {
   KEPT,      /* -> how many, {an array of kedge_kept_t} */
   ROLL_BACK, /* ID */
   VERSIONS,  /* text is a VeloC name -> the same as KEPT, and after that array, each one's version of the name */
-  INQUEST    /* text is note NUL file, or empty */
+  INQUEST    /* bytes, time; text is note NUL file, or empty */
 };
 
 /* Flags of BEGIN, beside those of kedge_checkpoint. The bits from HOLD_SHIFT up are the seq of the hold's first call.

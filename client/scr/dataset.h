@@ -211,8 +211,8 @@ bool restart_offer(const struct dataset **offered);
 /* The program takes that offer. */
 bool restart_begin(void);
 bool restart_complete(bool valid);
-/* Fails the restart of a program that completes none, if it has read what it may not. */
-bool restart_check_reads(void);
+/* For a program that completes no restart. It may have worked for hours, and anyone may have read an inherited file by then, so that only brings a message and a pin. */
+void restart_check_reads(void);
 /* SCR_Current. */
 bool restart_from(const char *name);
 /* Why the run may not push out the job's checkpoints, or NULL. Ends the offer if it is about to take one. */

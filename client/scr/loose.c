@@ -54,14 +54,12 @@ static bool share(const char *key) {
 static bool announce(const char *key, const struct list *present) {
   char link[SCR_MAX_FILENAME], own[SCR_MAX_FILENAME], text[ANNOUNCEMENT_BYTES];
   struct stamp found = stamp_of(present);
-  struct stat info;
   snprintf(text, sizeof text, "%s %" PRIu64 " %" PRIu64 " %s", owner, found.bytes, found.mtime_ns, key);
   if (!link_of(key, LOOSE, link) || !dropin_make_parents(link)) return false;
   FOR_EACH(struct writer, w, *present) outwait_stamp(w->mtime_ns);
   if (symlink(text, link) != 0) return errno == EEXIST ? share(key) : dropin_fail("create %s: %m", link);
   if (!add_string(&loose.announced, "%s", key) || !list_add(&loose.before, present->at, present->bytes) || !own_path(key, own) || !link_of(key, owner, link)) return false;
-  /* A directory's time says nothing of its files. */
-  if (lstat(own, &info) == 0 && !S_ISDIR(info.st_mode)) kedge_note_at_death(dropin.kedge, link, own);
+  kedge_note_at_death(dropin.kedge, link, own, found.bytes, found.mtime_ns);
   return true;
 }
 
@@ -86,7 +84,7 @@ bool loose_finish(uint64_t after, bool *wrote) {
   FOR_EACH_STRING(key, loose.announced) ok = ok && dataset_list_existing(&loose, key);
   ok = dropin_everywhere(ok) && output_enter(&loose, after, wrote);
   FOR_EACH_STRING(key, loose.announced) ok = ok && remove_link(key, LOOSE) && remove_link(key, "shared");
-  if (loose.announced.bytes) kedge_note_at_death(dropin.kedge, "", "");
+  if (loose.announced.bytes) kedge_note_at_death(dropin.kedge, "", "", 0, 0);
   dataset_clear(&loose);
   loose.where = IN_PLACE;
   *wrote = on_any_rank(*wrote || !ok);

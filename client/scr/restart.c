@@ -227,7 +227,9 @@ static bool may_go_on(void) {
   return true;
 }
 
-bool restart_check_reads(void) { return restart.phase != OFFERED || restart.again || inherited_are_unread(&restart.offered) || fail(); }
+void restart_check_reads(void) {
+  if (restart.phase == OFFERED && !restart.again && !inherited_are_unread(&restart.offered)) kedge_hold(dropin.kedge, "the next run may have read older files");
+}
 
 const char *restart_refusal(bool checkpointing) {
   /* Output may come before the restart. */

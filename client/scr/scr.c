@@ -113,7 +113,7 @@ int SCR_Init(void) {
 int SCR_Finalize(void) {
   if (!dropin_is_open()) return SCR_FAILURE;
   bool ok = finish_loose();
-  ok = restart_check_reads() && ok;
+  restart_check_reads();
   ok = dropin_everywhere(dropin_wait(KEDGE_DURABLE)) && ok;
   /* A job that was told to stop has time for one pass through the store, and will resume from Kedge's copy. */
   if (state.flush && !(advice_was_stop() && restart_was_asked())) ok = restart_publish_newest() && ok;

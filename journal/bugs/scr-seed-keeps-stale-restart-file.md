@@ -25,7 +25,7 @@ Script: `test/privileged/scr/scr-seed-keeps-stale-restart-file.sh`.
 
 A second model looked again. SCR's own manual says that each dataset must be self-contained, which would allow a restart to hide the untouched files. But the model that writes its mesh only if that is missing works in 0.5.0 too, where the directory began empty. Its `stat` cannot be heard, so a copy that serves a history also keeps it from writing the mesh. No rule that goes by the calls serves all three programs.
 
-**Fix.** The programs differ only if a restart reads an untouched file. So a checkpoint records which those are, and each node watches them during the restart. If one is read, or cannot be watched, `SCR_Complete_restart` fails and names `SCR_KEDGE_INHERIT`. With 1 the files may be read. With 0 they are set aside, and directories begin empty, as in 0.5.0. A program with no restart calls has its first checkpoint refused, or its `SCR_Finalize` fails.
+**Fix.** The programs differ only if a restart reads an untouched file. So a checkpoint records which those are, and each node watches them during the restart. If one is read, or cannot be watched, `SCR_Complete_restart` fails and names `SCR_KEDGE_INHERIT`. With 1 the files may be read. With 0 they are set aside, and directories begin empty, as in 0.5.0. A program with no restart calls [gets only the message and a pin](scr-viewed-plot-stops-checkpoints.md).
 
 To refuse every checkpoint with such files would have been earlier and simpler, but stops the common model that puts a new plot beside its state at each step.
 

@@ -46,7 +46,7 @@ func (s *session) history(r request) error {
 			return err
 		}
 	case verbInquest:
-		s.inquest.add(r.text[0], r.text[1])
+		s.inquest.add(s.pid, r.text[0], routed{r.text[1], [2]uint64{r.arg[1], r.arg[2]}})
 	default:
 		return errMalformed
 	}
