@@ -30,4 +30,4 @@ A model went through these.
 | A pause was long on an Intel machine, and nothing has run under Arm's memory order. | Not tried, since only one kind of machine was at hand. |
 | Equal long doubles are refused as `Same`. | Shown and [fixed](bugs/same-long-double-refused.md). |
 | A list that holds an empty `numpy.void` cannot be loaded. | Shown and fixed, since `frombuffer` refuses a type of no bytes. `test_every_value_comes_back` has the case. |
-| On the same ranks, a `Same` loads as a block of its shape, and the reverse. A tile that moves unchanged keeps its own saved halo. | Seen by a tester, and right. Each gets exactly the bytes that it saved. |
+| On the same ranks, a `Same` loads as a block of its shape, and the reverse. A tile that moves unchanged keeps its own saved halo. | Seen by a tester, and right. Each gets exactly the bytes that it saved. Beside blocks that have changed, that halo is [an open bug](bugs/unmoved-block-keeps-stale-halo.md). |

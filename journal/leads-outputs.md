@@ -8,6 +8,7 @@ Models went through these.
 | A header that goes by the file's size comes again. | Yes | [Fixed](priming-a-launchs-file.md) for text. A binary one [is open](bugs/binary-header-comes-twice.md). |
 | A file of `--output` that is opened with `"r+"` gets its header twice. | Yes | Shown and [fixed](bugs/updated-file-repeats-header.md). |
 | After a rollback and a move of the store, finished outputs keep their abandoned rows. | Yes | Shown, and [fixed](bugs/renamed-store-keeps-abandoned-rows.md) within a file system. A move to another [is open](bugs/carried-store-keeps-abandoned-rows.md). |
+| Under `--output`, `utf-8-sig` adds a byte order mark at each launch. | Yes | It does if the file is opened before the restore, which is a form of [an open bug](bugs/header-decided-at-start-comes-twice.md). |
 | An old allocation cuts the output of a new store's job, or a copy with no attributes. | Yes | `old-allocation-cuts-new-stores-output.sh` and `old-allocation-cuts-copied-output.sh` pass. An old listing from NFS was not tried. |
 | An old allocation moves a file of `--output` during its successor's set-up. | Yes, once | It does. The successor's restore noticed, and its second launch ended with each step once. |
 | A returning rank's history becomes a cut. | Yes | [Fixed](bugs/returning-rank-loses-history.md), and so is [the refusal that followed](bugs/returning-rank-refused-own-output.md). |

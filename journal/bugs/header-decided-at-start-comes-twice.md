@@ -2,7 +2,7 @@
 
 Script: `test/e2e/outputs/header-decided-at-start-comes-twice.sh`. A model found it, as a tester. Its trigger is any resume. Each launch's file of `--output` begins empty in release 0.5.0 too.
 
-**How it shows.** A logger notes at the start that its table is empty, and writes the header with its first row. The header comes among the rows, with status 0. No row is lost.
+**How it shows.** A logger notes at the start that its table is empty, and writes the header with its first row. The header comes among the rows, with status 0. No row is lost. Python's `utf-8-sig` does the same with its byte order mark: a file that was opened before the restore had three after three runs, and one that was opened after it had one.
 
 **Cause.** [The primer](../priming-a-launchs-file.md) comes at the restore, when the model has already looked.
 
