@@ -53,6 +53,7 @@ These were suspected, with no script. A model ran each on the real programs, unl
 | A diskless drain has one copy even with memory to spare. | It is beyond `--keep`, and no longer listed as saved. A second copy could not be given back if the ranks grew. |
 | A file that gives `EIO` at an agent's start is neither counted nor deleted. | By reading, that is so. It may be a last copy that reads again at the next start, so it stays. To count it would stop the saves of a node with a tight `--disk` for good. |
 | A recorded run had 37 entries of `kedge list` with no reason for being kept. | By reading, retention had not run, or waited for nodes. The list now says so. |
+| A diskless node drops a durable pin's copy with no read-back, if it has no room outside the ranks' buffers. | By reading, it does, as the manual's limits say. [To make it wait](bugs/diskless-squeeze-passes-gate.md) was tried, and cost the next call. |
 | Repair fills a new node with parts of checkpoints that are not whole. | By reading, it does so only while their other holders may return. |
 
 ## Checks that had been loosened
