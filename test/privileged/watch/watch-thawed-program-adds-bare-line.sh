@@ -21,6 +21,7 @@ for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
     with open("history", "a") as f: print(step, "row", file=f)
     if (os.environ["KEDGE_LAUNCH"], step) == ("1", 17): pause("../at-17", "../at-18")
     with open("history", "a") as f: print("flux", step, file=f)
+    if (os.environ["KEDGE_LAUNCH"], step) == ("1", 17): pause("../written", "../never")
     if step % 5 == 0:
         with open(f"restart.{step}", "w") as f: print(100 + step, file=f)
     time.sleep(0.1)
@@ -31,7 +32,9 @@ await holds list "any(c['step'] == 10 and c['state'] == 'durable' for c in j)"
 echo FROZEN >"$G/h1/freezer.state"
 await test -e ../at-18
 is_idle() { ! grep -qs model.py $(sed 's|.*|/proc/&/cmdline|' "$G/h1/cgroup.procs") /dev/null; }
-control || { echo THAWED >"$G/h1/freezer.state"; await is_idle; }
+# The program wakes first, or its watcher might end it before that line.
+wake_program() { for pid in $(pgrep -f '^[^ ]*python3 ../model.py' | grep -xFf "$G/h1/cgroup.procs"); do echo "$pid" >"$G/h4/cgroup.procs"; await test -e ../written; echo "$pid" >"$G/h1/cgroup.procs"; done; }
+control || { wake_program; await test -e ../written; echo THAWED >"$G/h1/freezer.state"; await is_idle; }
 touch ../go-on
 wait $job; status=$?; cat ../log
 rows=$(sed -n 's/^flux //p' history | xargs)
