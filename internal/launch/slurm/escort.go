@@ -2,12 +2,15 @@ package slurm
 
 import (
 	"cmp"
+	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
 	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // With these, srun's command is not simply a program among the node's files. A rehearsal has a guard of its own in that place.
@@ -36,14 +39,25 @@ func Escorted(args []string, kedge string) []string {
 	for _, name := range logVariables {
 		logs += os.Getenv(name)
 	}
+	rename := named == "" && !strings.Contains(logs, "%x") && siteHasNoPrologs()
 	for i, p := range all {
 		jobName := ""
-		if named == "" && !strings.Contains(logs, "%x") {
+		if rename {
 			jobName, all[i].Options = os.Getenv("SLURM_JOB_NAME"), append([]string{"--job-name=" + filepath.Base(p.Command[0])}, p.Options...)
 		}
 		all[i].Command = append([]string{kedge, "escort", jobName}, p.Command...)
 	}
 	return mpi.Arguments(all)
+}
+
+var siteProlog = regexp.MustCompile(`(?m)^(Task|Srun)(Prolog|Epilog) *= [^(\n]`)
+
+// siteHasNoPrologs reports whether Slurm says that it runs no script of the site's with a step's variables.
+func siteHasNoPrologs() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), waits.AskTimeout)
+	defer cancel()
+	config, err := command(ctx, "scontrol", "show", "config")
+	return err == nil && !siteProlog.MatchString(config)
 }
 
 // needsSrunsPath reports whether a task may lack the PATH to find a program. At some sites, srun finds it first.
