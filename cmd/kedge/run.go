@@ -62,6 +62,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 		Args: func(cmd *cobra.Command, _ []string) error {
 			process.LeaveOuterLaunch()
 			o.typedStore, o.typedDir = cmd.Flags().Changed("store"), cmd.Flags().Changed("dir")
+			o.TypedClean = cmd.Flags().Changed("clean")
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd.Context(), args) },

@@ -24,7 +24,7 @@ func (c *Config) isErrand() bool { return slices.Contains(errands, c.verb) }
 // keepToErrand drops the settings that are meant for the model, since a file or the environment gives them to an errand too.
 func (c *Config) keepToErrand() {
 	c.Watch, c.FallBack, c.HangAfter = watched.Patterns{}, 0, 0
-	c.Clean, c.Requeue, c.Chain, c.TakeOver = false, false, false, false
+	c.Clean, c.Requeue, c.Chain, c.TakeOver = c.Clean && c.TypedClean, false, false, false
 }
 
 // keepAsTheJob gives an errand's agents the --keep that the job's had, or they would delete its saved checkpoints. --agent overrides it.

@@ -65,6 +65,7 @@ type Config struct {
 	Deadline    time.Time     // by when the last checkpoint must be durable
 	Requeue     bool          // requeue the Slurm job if it stops for want of time or nodes
 	Clean       bool          // once the job has finished, free the nodes' disks
+	TypedClean  bool          // Clean is on the command line, so it is meant for an errand too
 
 	SameNodes  bool          // the next allocation has these nodes and their disks, so a stop need not drain
 	TakeOver   bool          // from the allocation that has the job, if any

@@ -22,4 +22,4 @@ The class is WRONG. The trigger is unusual, and needs no fault.
 
 **Cost.** Only the library's witness sees a signal to such a step.
 
-**Not covered.** A site's own `TaskProlog` or `SrunProlog` still sees the program's name.
+**Not covered.** A site's own `TaskProlog` or `SrunProlog` has [its own fix](site-prolog-sees-step-name.md).
