@@ -104,3 +104,13 @@ Models that tried to break the latest fixes left these. They saw most of them on
 - The first pin with no agents after each allocation spends an epoch, which the limit on IDs does not count. A clock that is years fast can put the epoch beyond a later `kedge recover`.
 - A list with no agents looks at one checkpoint after another, so it may time out on a slow bucket.
 - An encrypting bucket that answers a wrong sum with another code than `BadDigest` would fail every write that has one.
+
+## Found just before release 0.6.0
+
+Models saw these only by reading.
+
+- A rule's checkpoint that was once unpinned, or is marked lost, may be out of reach and still allow status 0.
+- With skewed clocks, a reset may not settle a fork, since only a rollback dates its choice.
+- The overview confirms one checkpoint at a time, which may defeat the bound of 4,096 files.
+- With the mark `{time} `, a row such as `2. Oslo 4` may pass for a legend, and come twice.
+- Without `--output-flushed`, a watched pattern of monthly files may stop the saves once a month is finished.

@@ -46,3 +46,16 @@ The ranges overlap again.
 | Restore, s | 0.08, 0.08, 0.07 | 0.07, 0.07, 0.08 |
 
 The later pauses are about 3 ms longer, and their ranges do not overlap. The cause was not traced. They lie within what 0.5.0 took in the first table.
+
+## Outputs and SCR
+
+`test/measure/launch-with-outputs.sh` ran five times on each of 0.5.0 and b9e71b30, in turns, on an idle machine. These are the ranges of the resumed launch, in ms, with 0.5.0's first.
+
+| | No outputs | `kedge_output_path` | `--output` |
+|---|---|---|---|
+| Pause | 0.5-0.6, 0.5-0.7 | 1.4-1.7, 1.5-1.9 | 8.2-9.8, 7.1-9.3 |
+| Until saved | 49-60, 50-63 | 73-85, 88-105 | 82-90, 98-117 |
+| Restore | 60-82, 57-71 | 730-811, 723-1,009 | 385-518, 644-840 |
+| The whole launch | 2,109-2,252, 2,109-2,282 | 3,985-4,082, 4,020-5,776 | 4,094-4,949, 4,769-5,311 |
+
+`test/measure/scr-pause.sh` ran only once on each, on a busy machine. The pause went from 160 to 169 ms for a rank's own file, from 116 to 204 for a shared one, and from 166 to 227 for a dataset that is an output too.
