@@ -19,5 +19,5 @@ step="srun ${CONTROL:+-J ocean} ./model"
 sbatch -J ocean -o out --wrap "$step alone; $run -- $step direct; $run -- sh -ec 'kedge launch -- $step launched'; echo status \$?" || no_setup "sbatch"
 await grep -s ^status out; cat out
 [ -e results/ocean/alone ] || no_setup "the step did not run"
-[ -e results/ocean/direct ] && [ -e results/ocean/launched ] || wrong "$(grep ^status out), and the results are $(find results -type f | xargs)"
+[ -e results/ocean/direct ] && [ -e results/ocean/launched ] || wrong "$(grep ^status out), and the results are $(find results -type f -printf '%p ')"
 right "the prolog saw the job's name"
