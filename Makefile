@@ -68,7 +68,7 @@ test:
 # The simulation runs on one thread, so it has no races, and the detector would take ten times as long over it.
 test-go: needs all
 	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test -exec $(CURDIR)/test/run/sandbox $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m \
-	  $$($(GO) list ./internal/launch/watched ./test/... ./... | grep -v /lab/sim$$)
+	  $$($(GO) list ./internal/adapt/watched ./test/... ./... | grep -v /lab/sim$$)
 	$(GO) test -exec $(CURDIR)/test/run/sandbox -count=1 ./internal/lab/sim
 
 test-scripts:

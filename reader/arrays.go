@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -54,11 +54,11 @@ func (c *Checkpoint) Arrays() (arrays []Array) {
 }
 
 // Portable reports whether global arrays are all that the checkpoint holds, so that it can be restored on any layout.
-func (c *Checkpoint) Portable() bool { return atlas.Portable(c.atlas) }
+func (c *Checkpoint) Portable() bool { return arrays.Portable(c.atlas) }
 
 // Global reports whether the region is a block of a global array, or the same on every rank.
 func (r Region) Global() bool {
-	block, _ := atlas.Parse(r.stored())
+	block, _ := arrays.Parse(r.stored())
 	return block != nil
 }
 
@@ -68,8 +68,8 @@ func (r Region) stored() bundle.Region {
 
 // Array returns the region as an array of its own, with any halo.
 func (r Region) Array() Array {
-	array := arrayOf(atlas.Alone(r.stored()).Describe())
-	block, _ := atlas.Parse(r.stored())
+	array := arrayOf(arrays.Alone(r.stored()).Describe())
+	block, _ := arrays.Parse(r.stored())
 	array.Output = block != nil && block.Output
 	return array
 }
@@ -77,7 +77,7 @@ func (r Region) Array() Array {
 // ReadArray fills dst with a slice of a global array. It reads only the chunks that
 // have cells of it, each once. Cells that are in no block are left as they were.
 func (c *Checkpoint) ReadArray(ctx context.Context, name string, slice Slice, dst []byte) error {
-	array := atlas.Find(c.atlas, name)
+	array := arrays.Find(c.atlas, name)
 	if array == nil {
 		return errcode.New(errcode.Invalid, "array %q %w in checkpoint %d; `kedge show` lists its arrays", name, ErrNotFound, c.ID)
 	}
@@ -85,10 +85,10 @@ func (c *Checkpoint) ReadArray(ctx context.Context, name string, slice Slice, ds
 	if err != nil || len(dst) == 0 {
 		return err
 	}
-	plan := atlas.NewPlan(c.atlas, []*atlas.Target{target})
+	plan := arrays.NewPlan(c.atlas, []*arrays.Target{target})
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(bundlesAtOnce)
-	for _, position := range atlas.NewRouter(c.atlas).Holding(array, target.Window.Box) {
+	for _, position := range arrays.NewRouter(c.atlas).Holding(array, target.Window.Box) {
 		group.Go(func() error {
 			p := &c.bundles[position]
 			layout, err := c.layout(ctx, p)
@@ -125,7 +125,7 @@ func (p *part) blocksOf(array string) (*bundle.Index, error) {
 		blocks := map[string][]blockAt{}
 		for i := range all {
 			for j, r := range all[i].Regions {
-				if b, err := atlas.Parse(r); err != nil {
+				if b, err := arrays.Parse(r); err != nil {
 					return nil, err
 				} else if b != nil {
 					blocks[b.Array] = append(blocks[b.Array], blockAt{int32(i), int32(j)})
@@ -154,27 +154,27 @@ func (c *Checkpoint) ReadSlice(ctx context.Context, rank int, name string, slice
 	if err != nil {
 		return err
 	}
-	block := atlas.Alone(region)
+	block := arrays.Alone(region)
 	target, err := slice.target(block.Describe(), dst)
 	if err != nil {
 		return err
 	}
-	reads := atlas.Reads{}
+	reads := arrays.Reads{}
 	reads.Add(s.Shard, block.MoveTo(target.Window), target)
 	return c.take(ctx, s.part.key, s.layout, reads, len(dst))
 }
 
-func (s Slice) target(array *pb.Array, dst []byte) (*atlas.Target, error) {
-	if len(array.Shape) > atlas.MaxDims {
+func (s Slice) target(array *pb.Array, dst []byte) (*arrays.Target, error) {
+	if len(array.Shape) > arrays.MaxDims {
 		if s.Ranges == nil && s.Fortran == array.Fortran && int64(len(dst)) == array.Bytes {
-			return &atlas.Target{Array: array.Name, Window: &atlas.Window{}, Memory: &dst}, nil
+			return &arrays.Target{Array: array.Name, Window: &arrays.Window{}, Memory: &dst}, nil
 		}
-		return nil, errcode.New(errcode.Invalid, "%q has over %d dimensions, so it cannot be sliced; read all of it, in its own order", array.Name, atlas.MaxDims)
+		return nil, errcode.New(errcode.Invalid, "%q has over %d dimensions, so it cannot be sliced; read all of it, in its own order", array.Name, arrays.MaxDims)
 	} else if s.Ranges != nil && len(s.Ranges) != len(array.Shape) {
 		return nil, errcode.New(errcode.Invalid, "%q has %d dimensions, not %d", array.Name, len(array.Shape), len(s.Ranges))
 	}
-	w := &atlas.Window{Box: atlas.Box{Dims: len(array.Shape)}, Fortran: s.Fortran}
-	bytes := atlas.ElementBytes(array.Type)
+	w := &arrays.Window{Box: arrays.Box{Dims: len(array.Shape)}, Fortran: s.Fortran}
+	bytes := arrays.ElementBytes(array.Type)
 	for d, extent := range array.Shape {
 		r := Range{0, extent, 1}
 		if s.Ranges != nil {
@@ -192,11 +192,11 @@ func (s Slice) target(array *pb.Array, dst []byte) (*atlas.Target, error) {
 	if bytes != int64(len(dst)) {
 		return nil, errcode.New(errcode.Invalid, "that slice of %q takes %d bytes, not %d", array.Name, bytes, len(dst))
 	}
-	return &atlas.Target{Array: array.Name, Window: w, Memory: &dst}, nil
+	return &arrays.Target{Array: array.Name, Window: w, Memory: &dst}, nil
 }
 
 // take reads, verifies and copies from the chunks of one bundle, for a slice of so many bytes.
-func (c *Checkpoint) take(ctx context.Context, key string, layout *bundle.Layout, reads atlas.Reads, bytes int) error {
+func (c *Checkpoint) take(ctx context.Context, key string, layout *bundle.Layout, reads arrays.Reads, bytes int) error {
 	return c.eachChunk(ctx, key, layout, reads.Refs(), 16, bytes < bundle.ChunkBytes, func(ref bundle.Ref, chunk []byte) error {
 		reads[ref].Take(chunk)
 		return nil

@@ -90,7 +90,7 @@ static bool leads_to_store(const char *link) {
   return false;
 }
 
-/* A file of `kedge run --output`, or one that is kept beside it: see client/c/outputs/berth.h. */
+/* A file of `kedge run --output`, or one that is kept beside it: see client/c/outputs/run_file.h. */
 static bool is_of_an_output(const char *path) {
   char home[PATH_MAX + 16];
   const char *base = basename(path), *end = strstr(base, ".cut-") ?: strchr(base, 0);

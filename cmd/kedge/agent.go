@@ -17,10 +17,10 @@ import (
 	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/retention"
-	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/briefing"
+	"halyard.example/kedge/internal/run"
 )
 
 // intervalFlag is a duration, or auto for 0.
@@ -80,7 +80,7 @@ from --topology, or from Slurm's topology.`,
 				asked, stop := signal.NotifyContext(ctx, syscall.SIGTERM)
 				defer stop()
 				context.AfterFunc(asked, func() {
-					launch.AwaitIdle(ctx, c.Store, c.Allocation)
+					run.AwaitIdle(ctx, c.Store, c.Allocation)
 					end()
 				})
 			}
@@ -96,7 +96,7 @@ from --topology, or from Slurm's topology.`,
 			}
 			if c.Tethered {
 				go func() {
-					launch.HoldRope(ctx, cmd.InOrStdin(), c.Store, c.Allocation, c.Diskless, c.Briefing)
+					run.HoldRope(ctx, cmd.InOrStdin(), c.Store, c.Allocation, c.Diskless, c.Briefing)
 					end()
 				}()
 			}

@@ -9,11 +9,11 @@ import (
 	"github.com/spf13/pflag"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/launch"
-	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/ops/overview"
+	"halyard.example/kedge/internal/run"
 )
 
 func init() {
@@ -45,7 +45,7 @@ func init() {
 }
 
 // addEnsembleFlags is for `kedge run`.
-func addEnsembleFlags(f *pflag.FlagSet, e *launch.Ensemble) {
+func addEnsembleFlags(f *pflag.FlagSet, e *run.Ensemble) {
 	f.StringVar(&e.Place, "ensemble", "", "share the allocation and its --spares with the other runs that name this shared directory")
 	f.IntVar(&e.Nodes, "member-nodes", 0, "with --ensemble: the nodes for this run's ranks (default: from the launcher's -N or -n)")
 	f.Var((*units.Rate)(&e.Rate), "ensemble-rate", "with --ensemble: cap on all members' writes to their stores, such as 20GB/s; it replaces the agents' --drain-rate")
@@ -57,5 +57,5 @@ func sayDomain(cmd *cobra.Command, c agent.Config) error {
 	if err != nil {
 		return err
 	}
-	return json.NewEncoder(cmd.OutOrStdout()).Encode(launch.Whereabouts{Node: c.Name, Domain: domain})
+	return json.NewEncoder(cmd.OutOrStdout()).Encode(run.Whereabouts{Node: c.Name, Domain: domain})
 }

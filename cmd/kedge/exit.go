@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/launch"
-	"halyard.example/kedge/internal/launch/rehearse"
+	"halyard.example/kedge/internal/run"
+	"halyard.example/kedge/internal/run/rehearse"
 )
 
 const (
@@ -39,8 +39,8 @@ var exits = []struct {
 	{int(rehearse.BadRestart), 0, "`kedge rehearse`: the restart is bad"},
 	{int(rehearse.NotReproducible), 0, "`kedge rehearse`: the job is not reproducible by itself"},
 	{int(rehearse.Unproven), 0, "`kedge rehearse`: nothing was proven"},
-	{int(launch.GaveUp), 0, "`kedge run`: the job kept failing, was ended by another run or a command, or ended without saving its last checkpoint"},
-	{int(launch.Stopped), 0, "`kedge run`: the job stopped, and the same command resumes it"},
+	{int(run.GaveUp), 0, "`kedge run`: the job kept failing, was ended by another run or a command, or ended without saving its last checkpoint"},
+	{int(run.Stopped), 0, "`kedge run`: the job stopped, and the same command resumes it"},
 	{exitInterrupted, 0, "interrupted by SIGINT or SIGTERM, at which `kedge run` stops the job instead"},
 }
 

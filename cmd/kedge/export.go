@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/adapt/archive"
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/ops/archive"
 	"halyard.example/kedge/internal/store"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/launch"
-	"halyard.example/kedge/internal/ops/archive"
+	"halyard.example/kedge/internal/adapt/archive"
+	"halyard.example/kedge/internal/run"
 )
 
 // `kedge files save` starts this on each spare.
@@ -21,7 +21,7 @@ func init() {
 		Run: func(_ *cobra.Command, args []string) {
 			_, unshared := os.Lstat(args[1])
 			if path := archive.Unsaved(args[0], ranks, unshared == nil, time.Unix(0, began)); path != "" {
-				fmt.Printf("%s%q\n", launch.SpareAnswer, path)
+				fmt.Printf("%s%q\n", run.SpareAnswer, path)
 			}
 		},
 	}
@@ -32,7 +32,7 @@ func init() {
 
 // unlessOnSpares returns a process of a save. The first is refused if the launch has written a rank's files on a spare.
 func unlessOnSpares(ctx context.Context, p archive.Process, dir string) (archive.Process, error) {
-	spares, has := launch.FindSpares()
+	spares, has := run.FindSpares()
 	if !has || p.Index != 0 {
 		return p, nil
 	}

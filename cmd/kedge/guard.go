@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/node/agent"
+	"halyard.example/kedge/internal/run"
 )
 
 // `kedge run` starts this on other nodes of its Slurm job.
@@ -21,7 +21,7 @@ func init() {
 			signal.Notify(signals, agent.Endings...)
 			return slurm.Guard(context.WithoutCancel(cmd.Context()), args[0], cmd.InOrStdin(), signals, func(ctx context.Context) {
 				if args[1] != "" {
-					launch.DrainGuarded(ctx, args[1], args[2])
+					run.DrainGuarded(ctx, args[1], args[2])
 				}
 			})
 		},

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/ops/archive"
+	"halyard.example/kedge/internal/adapt/archive"
 )
 
 func init() { root.AddCommand(importCommand()) }

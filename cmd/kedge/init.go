@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/control/creds"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/ops/console"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 func init() {

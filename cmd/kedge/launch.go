@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/run"
 )
 
 func init() {
@@ -17,7 +17,7 @@ Outside kedge run, it is run as it is.`,
 		Example: `  kedge launch -- srun ./model
   kedge launch -- mpirun -n 48 ./ocean : -n 16 ./ice`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error { return launch.Step(args) },
+		RunE: func(_ *cobra.Command, args []string) error { return run.Step(args) },
 	}
 	cmd.Flags().SetInterspersed(false)
 	root.AddCommand(cmd)

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/format/retention"
-	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/ops/plan"
 	"halyard.example/kedge/internal/store"
 )
@@ -123,6 +123,6 @@ func lastStartUp(ctx context.Context, location string) (time.Duration, error) {
 	defer st.Close()
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	n, err := notice.Last(ctx, st)
+	n, err := jobstate.Last(ctx, st)
 	return time.Duration(n.GetStartUpMs()) * time.Millisecond, err
 }

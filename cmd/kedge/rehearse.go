@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/launch/rehearse"
-	"halyard.example/kedge/internal/launch/rehearse/audit"
 	"halyard.example/kedge/internal/ops/console"
+	"halyard.example/kedge/internal/run/rehearse"
+	"halyard.example/kedge/internal/run/rehearse/audit"
 )
 
 func init() { root.AddCommand(rehearseCommand(), rehearsalCommand()) }

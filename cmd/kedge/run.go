@@ -16,18 +16,18 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/base/vfs"
-	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/process"
-	"halyard.example/kedge/internal/launch/rehearse"
 	"halyard.example/kedge/internal/ops/console"
+	"halyard.example/kedge/internal/run"
+	"halyard.example/kedge/internal/run/rehearse"
 	"halyard.example/kedge/internal/store"
 )
 
 func init() { root.AddCommand(runCommand()) }
 
 type runOptions struct {
-	launch.Config
+	run.Config
 	hosts, hostfile, shell, network, agentLog, deadline string
 	agentFlags                                          []string
 	typedStore, typedDir                                bool // on the command line, and not by a setting
@@ -93,12 +93,12 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.BoolVar(&o.TakeOver, "take-over", false, "if the job runs on other nodes, have them hand it over, from node to node")
 	f.BoolVar(&o.SameNodes, "same-nodes", false, "the next allocation gets these nodes with their disks, so a stop leaves the last checkpoint there")
 	f.BoolVar(&o.Clean, "clean", false, "once the job has finished, free the nodes' disks as kedge clean does")
-	f.IntVar(&o.MaxFailures, "max-failures", launch.DefaultMaxFailures, "give up after this many crashes in a row with no new checkpoint")
+	f.IntVar(&o.MaxFailures, "max-failures", run.DefaultMaxFailures, "give up after this many crashes in a row with no new checkpoint")
 	f.IntSliceVar(&o.NoRetry, "no-retry", nil, "exit statuses of the job that are final, such as 3,42")
 	f.IntVar(&o.FallBack, "fall-back", 0, "before giving up, go back one checkpoint and try again, up to this many times; what it leaves is pinned")
-	f.DurationVar(&o.NodeWait, "node-wait", launch.DefaultNodeWait, "how long to wait for a node when no spare is left")
+	f.DurationVar(&o.NodeWait, "node-wait", run.DefaultNodeWait, "how long to wait for a node when no spare is left")
 	f.DurationVar(&o.HangAfter, "hang-after", 0, "relaunch when no rank calls Kedge for this long (default: 4 times the longest silence so far, and 10m at least)")
-	f.DurationVar(&o.StopWait, "stop-wait", launch.DefaultStopWait, "how long the job may take to follow the advice to stop")
+	f.DurationVar(&o.StopWait, "stop-wait", run.DefaultStopWait, "how long the job may take to follow the advice to stop")
 	return cmd
 }
 
@@ -130,15 +130,15 @@ func (o *runOptions) run(ctx context.Context, command []string) error {
 	})
 	o.Log = log
 	o.Command, o.Signals, o.Stdin, o.Stdout, o.Stderr = command, signals, os.Stdin, os.Stdout, os.Stderr
-	o.OnEvent = func(e launch.Event) { say(e.Time, e.Text) }
+	o.OnEvent = func(e run.Event) { say(e.Time, e.Text) }
 
 	// A signal starts an orderly stop, so it must not cancel the work.
-	result, err := launch.Run(context.WithoutCancel(ctx), o.Config)
+	result, err := run.Run(context.WithoutCancel(ctx), o.Config)
 	if result.Reason != "" {
 		say(time.Now(), result.String())
 	}
 	log.Close()
-	if err == nil && result.Outcome != launch.Finished {
+	if err == nil && result.Outcome != run.Finished {
 		os.Exit(int(result.Outcome))
 	}
 	return err
@@ -154,7 +154,7 @@ func (o *runOptions) parse() (err error) {
 	}
 	if o.hostfile+o.hosts == "" {
 		o.LocalDir = cmp.Or(o.LocalDir, os.Getenv("KEDGE_LOCAL_DIR"))
-	} else if o.Hosts, err = launch.ParseHosts(string(file), o.hosts); err != nil {
+	} else if o.Hosts, err = run.ParseHosts(string(file), o.hosts); err != nil {
 		return err
 	}
 	if err := o.chooseStore(); err != nil {
@@ -170,7 +170,7 @@ func (o *runOptions) parse() (err error) {
 		o.AgentFlags = append(o.AgentFlags, "--network", o.network)
 	}
 	if o.deadline != "" {
-		o.Deadline, err = launch.ParseDeadline(o.deadline, time.Now())
+		o.Deadline, err = run.ParseDeadline(o.deadline, time.Now())
 	}
 	return err
 }

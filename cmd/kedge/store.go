@@ -9,11 +9,12 @@ import (
 
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/base/vfs"
-	"halyard.example/kedge/internal/store/standin"
+	"halyard.example/kedge/internal/lab/s3server"
+	"halyard.example/kedge/internal/launch/served"
 )
 
 func init() {
-	var config standin.Config
+	var config s3server.Config
 	var listen, credentialsFile string
 	serve := &cobra.Command{
 		Use:   "serve --dir DIR --rate RATE",
@@ -31,10 +32,10 @@ its own shares the first's --rate and --knee.`,
   kedge init "$(cat url)"`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if config.Keys, err = standin.EnsureKeys(cmd.Context(), credentialsFile); err != nil {
+			if config.Keys, err = s3server.EnsureKeys(cmd.Context(), credentialsFile); err != nil {
 				return err
 			}
-			server, err := standin.New(cmd.Context(), config)
+			server, err := s3server.New(cmd.Context(), config)
 			if err != nil {
 				return err
 			}
@@ -42,7 +43,7 @@ its own shares the first's --rate and --knee.`,
 			if err != nil {
 				return fmt.Errorf("%w: choose another address with --listen", err)
 			}
-			fmt.Fprintln(cmd.OutOrStdout(), standin.URL(listener.Addr().String(), server.Dir(), credentialsFile))
+			fmt.Fprintln(cmd.OutOrStdout(), served.URL(listener.Addr().String(), server.Dir(), credentialsFile))
 			return server.Serve(cmd.Context(), listener)
 		},
 	}
@@ -56,9 +57,9 @@ its own shares the first's --rate and --knee.`,
 	})
 	flags.StringSliceVar(&config.Servers, "servers", nil, "HOST:PORT of each server, if there are several")
 	flags.IntVar(&config.Index, "index", 0, "this server's place in --servers, from 0")
-	flags.DurationVar(&config.OpCost, "op-cost", standin.DefaultOpCost, "time for each operation, which they spend one at a time")
+	flags.DurationVar(&config.OpCost, "op-cost", s3server.DefaultOpCost, "time for each operation, which they spend one at a time")
 	flags.DurationVar(&config.Latency, "latency", 0, "further time for each operation, which they spend side by side")
-	flags.IntVar(&config.Knee, "knee", standin.DefaultKnee, "transfers at once above which bandwidth falls, to half at 4 times as many; 0 for never")
+	flags.IntVar(&config.Knee, "knee", s3server.DefaultKnee, "transfers at once above which bandwidth falls, to half at 4 times as many; 0 for never")
 	flags.Var((*units.Size)(&config.Capacity), "capacity", "size at which the store is full, such as 64GiB (default no limit)")
 
 	group := &cobra.Command{Use: "store", Short: "Run a shared store for tests and benchmarks"}
@@ -73,7 +74,7 @@ func storeCounters() *cobra.Command {
 		Example: `  kedge store counters "$(cat url)" | jq .bytes_read`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			counters, err := standin.ReadCounters(cmd.Context(), args[0])
+			counters, err := s3server.ReadCounters(cmd.Context(), args[0])
 			if err != nil {
 				return err
 			}

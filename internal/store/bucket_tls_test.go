@@ -15,8 +15,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/lab/s3server"
+	"halyard.example/kedge/internal/launch/served"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/standin"
 	"halyard.example/kedge/internal/store/storetest"
 )
 
@@ -71,8 +72,8 @@ func TestADrainInPartsOverTLS(t *testing.T) {
 
 // overTLS returns a bucket of the test store, whose requests all go through meddle.
 func overTLS(t *testing.T, version uint16, meddle meddler) store.Store {
-	dir, keys := t.TempDir(), standin.Keys{ID: "tester", Secret: "a-secret-that-is-long-enough"}
-	bucket, err := standin.New(t.Context(), standin.Config{Dir: dir + "/bucket", Keys: keys})
+	dir, keys := t.TempDir(), s3server.Keys{ID: "tester", Secret: "a-secret-that-is-long-enough"}
+	bucket, err := s3server.New(t.Context(), s3server.Config{Dir: dir + "/bucket", Keys: keys})
 	require.NoError(t, err)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { meddle(w, r, bucket) }))
 	server.TLS = &tls.Config{MinVersion: version, MaxVersion: version, NextProtos: []string{"h2", "http/1.1"}}
@@ -86,5 +87,5 @@ func overTLS(t *testing.T, version uint16, meddle meddler) store.Store {
 	t.Cleanup(server.Close)
 	require.NoError(t, os.WriteFile(dir+"/keys", keys.Credentials(), 0o600))
 	settings := url.Values{"endpoint": {server.URL}, "credentials-file": {dir + "/keys"}, "profile": {"default"}, "region": {"us-east-1"}}
-	return storetest.Open(t, "s3://"+standin.Bucket+"?"+settings.Encode())
+	return storetest.Open(t, "s3://"+served.Bucket+"?"+settings.Encode())
 }

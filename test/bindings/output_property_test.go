@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/adapt/outputs"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/local/localtest"
-	"halyard.example/kedge/internal/launch/outputs"
 )
 
 // meddledJob has one output, whose name its user, and other runs, keep changing. See journal/where-saved-rows-are.md.
@@ -41,7 +41,7 @@ func (j *meddledJob) newRow() string {
 	return fmt.Sprintf("row %d%s\n", j.rows, strings.Repeat(".", j.random.IntN(2)*j.random.IntN(40000)))
 }
 
-func (j *meddledJob) keeper() *outputs.Keeper {
+func (j *meddledJob) keeper() *outputs.Guard {
 	var given []string
 	if j.given {
 		given = []string{j.name}

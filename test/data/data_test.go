@@ -17,10 +17,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"halyard.example/kedge/internal/adapt/archive"
 	"halyard.example/kedge/internal/lab/ocean"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/local/localtest"
-	"halyard.example/kedge/internal/ops/archive"
 	"halyard.example/kedge/reader"
 	"halyard.example/kedge/test/testenv"
 )

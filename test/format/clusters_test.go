@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/local/localtest"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
 	"halyard.example/kedge/test/testenv"
 )
 

@@ -20,10 +20,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/local/localtest"
-	"halyard.example/kedge/internal/store/creds"
 	"halyard.example/kedge/reader"
 )
 

@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/ocean"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/local/localtest"
-	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/reader"
 )
@@ -63,7 +63,7 @@ func wantNotice(t *testing.T, c *local.Cluster, state string) {
 	st, err := store.Open(c.Store())
 	require.NoError(t, err)
 	defer st.Close()
-	n, err := notice.Read(context.Background(), st)
+	n, err := jobstate.Read(context.Background(), st)
 	require.NoError(t, err)
 	require.Equal(t, state, n.GetState())
 }
@@ -80,7 +80,7 @@ func TestEveryPinIsDurableAtTheExit(t *testing.T) {
 		require.NoError(t, err)
 		stored.Close()
 	}
-	wantNotice(t, c, notice.Finished)
+	wantNotice(t, c, jobstate.Finished)
 }
 
 func TestAJobThatNeverClosesOrRestoresHasNotFinished(t *testing.T) {
@@ -89,7 +89,7 @@ func TestAJobThatNeverClosesOrRestoresHasNotFinished(t *testing.T) {
 	j := start(t, run(c, ""), flawedRank("no-close"))
 	j.wantExit(70)
 	require.Contains(t, j.said(), "without kedge_close")
-	wantNotice(t, c, notice.GaveUp)
+	wantNotice(t, c, jobstate.GaveUp)
 
 	j = start(t, run(c, ""), flawedRank("no-restore"))
 	j.wantExit(70)

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/launch/local/localtest"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/test/testenv"
 )
 
@@ -75,7 +75,7 @@ func TestTheDefaultTakesWhatTheStateNeeds(t *testing.T) {
 		require.NoError(t, err)
 		status, err := process.NewStatus()
 		require.NoError(t, err)
-		assert.Less(t, int64(status.VmHWM), need.Of(need.Job{State: bytes}).Buffers+112<<20) // far less than a fault may take
+		assert.Less(t, int64(status.VmHWM), sizing.Of(sizing.Job{State: bytes}).Buffers+112<<20) // far less than a fault may take
 	}
 	assert.Contains(t, j.run(state, 6, 0), "6 saved", "each call comes as soon as the last is saved")
 }

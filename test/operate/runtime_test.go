@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/launch/local"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 func TestTheStoreAloneGivesTheRuntime(t *testing.T) {

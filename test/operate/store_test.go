@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/launch/local"
-	"halyard.example/kedge/internal/store/creds"
 )
 
 // durableAt runs the model to a step, and drains its checkpoint.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/ops/doctor"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 type status struct {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	rehearsal "halyard.example/kedge/internal/launch/rehearse"
+	rehearsal "halyard.example/kedge/internal/run/rehearse"
 	"halyard.example/kedge/test/testenv"
 )
 

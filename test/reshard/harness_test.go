@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/format/atlas/atlastest"
+	"halyard.example/kedge/internal/format/arrays/arraystest"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/local/localtest"
@@ -73,7 +73,7 @@ func save(k *client.Client, step int64, flags client.Flags) error {
 // layout deals the blocks of the array "u" out to ranks, so that one may have several, or none.
 type layout struct {
 	ranks  int
-	blocks []atlastest.Block
+	blocks []arraystest.Block
 }
 
 func blockName(i int) string { return fmt.Sprint("u", i) }
@@ -104,7 +104,7 @@ func (l layout) save(t *testing.T, cluster *local.Cluster, step int64) (covered 
 
 func (l layout) unset() (memory [][]int64) {
 	for _, b := range l.blocks {
-		memory = append(memory, slices.Repeat([]int64{atlastest.Unset}, len(b.Cells())))
+		memory = append(memory, slices.Repeat([]int64{arraystest.Unset}, len(b.Cells())))
 	}
 	return memory
 }
@@ -140,7 +140,7 @@ func strips(global []int64, along, ranks int) layout {
 	l := layout{ranks: ranks}
 	for rank := range int64(ranks) {
 		ones := slices.Repeat([]int64{1}, len(global))
-		b := atlastest.Block{Global: global, Offset: make([]int64, len(global)), Interior: slices.Clone(global), Before: ones, After: ones}
+		b := arraystest.Block{Global: global, Offset: make([]int64, len(global)), Interior: slices.Clone(global), Before: ones, After: ones}
 		b.Offset[along] = global[along] * rank / int64(ranks)
 		b.Interior[along] = global[along]*(rank+1)/int64(ranks) - b.Offset[along]
 		l.blocks = append(l.blocks, b)

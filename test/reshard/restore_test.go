@@ -15,8 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/format/atlas/atlastest"
+	"halyard.example/kedge/internal/format/arrays/arraystest"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/lab/s3server"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/reader"
 )
@@ -27,8 +28,8 @@ func TestRandomLayouts(t *testing.T) {
 	for round := range int64(12) {
 		random := rand.New(rand.NewPCG(uint64(round), 0))
 		global := [][]int64{{700_001}, {901, 700}, {90, 101, 70}, {20, 31, 30, 29}}[round%4]
-		old := layout{1 + random.IntN(6), atlastest.Divide(random, global, 2+random.IntN(8))}
-		next := layout{old.ranks + 1 + random.IntN(4), atlastest.Divide(random, global, 1+random.IntN(9))}
+		old := layout{1 + random.IntN(6), arraystest.Divide(random, global, 2+random.IntN(8))}
+		next := layout{old.ranks + 1 + random.IntN(4), arraystest.Divide(random, global, 1+random.IntN(9))}
 		if round%2 == 0 {
 			old, next = layout{next.ranks, old.blocks}, layout{old.ranks, next.blocks}
 		}
@@ -48,7 +49,7 @@ func requireRead(t *testing.T, cluster *local.Cluster, random *rand.Rand, global
 	require.NoError(t, err)
 	defer c.Close()
 	slice := reader.Slice{Fortran: random.IntN(2) == 0}
-	picked := atlastest.Block{Fortran: slice.Fortran, Offset: make([]int64, len(global))}
+	picked := arraystest.Block{Fortran: slice.Fortran, Offset: make([]int64, len(global))}
 	for _, extent := range global {
 		r := reader.Range{Start: random.Int64N(extent / 2), Step: 1 + random.Int64N(3)}
 		r.Count = 1 + random.Int64N((extent-r.Start)/r.Step)
@@ -62,11 +63,11 @@ func requireRead(t *testing.T, cluster *local.Cluster, random *rand.Rand, global
 			index, rest, size = index+(r.Start+rest%r.Count*r.Step)*size, rest/r.Count, size*global[d]
 		}
 		if !covered[index] {
-			index = atlastest.Unset
+			index = arraystest.Unset
 		}
 		want = append(want, index)
 	}
-	got := slices.Repeat([]int64{atlastest.Unset}, len(want))
+	got := slices.Repeat([]int64{arraystest.Unset}, len(want))
 	require.NoError(t, c.ReadArray(t.Context(), "u", slice, client.Bytes(got)))
 	require.True(t, slices.Equal(want, got), "%+v", slice)
 }
@@ -113,7 +114,7 @@ func TestAColdRestoreReadsTheStoreOnce(t *testing.T) {
 	stored := checkpoints(t, cluster)[0].StoredBytes
 	forgetNodes(t, cluster)
 	strips(global, 1, 7).restore(t, cluster, 1, covered, false)
-	counters, err := cluster.StoreCounters(t.Context())
+	counters, err := s3server.ReadCounters(t.Context(), cluster.Store())
 	require.NoError(t, err)
 	require.InEpsilon(t, stored, counters.BytesRead, 0.01)
 }
@@ -128,7 +129,7 @@ func TestAColdRestoreOutlivesANodeThatFetches(t *testing.T) {
 	defer killer.Wait()
 	killer.Go(func() {
 		assert.Eventually(t, func() bool {
-			counters, _ := cluster.StoreCounters(t.Context())
+			counters, _ := s3server.ReadCounters(t.Context(), cluster.Store())
 			return counters.BytesRead > 0
 		}, time.Minute, time.Millisecond)
 		assert.NotContains(t, cluster.Placement(2, 0), 3)
@@ -267,7 +268,7 @@ func TestARunMustTakeAllThatWasSaved(t *testing.T) {
 func TestTheHaloOfABlockWithNoInteriorIsRestored(t *testing.T) {
 	cluster := up(t, local.Config{Nodes: 2})
 	global, none, one := []int64{8}, []int64{0}, []int64{1}
-	covered := layout{2, []atlastest.Block{
+	covered := layout{2, []arraystest.Block{
 		{Global: global, Offset: none, Interior: global, Before: none, After: none},
 		{Global: global, Offset: global, Interior: none, Before: one, After: one},
 	}}.save(t, cluster, 1)

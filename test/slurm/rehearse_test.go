@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/launch/rehearse"
+	"halyard.example/kedge/internal/run/rehearse"
 )
 
 // rehearsals runs the lines of a job's script, and checks what they print. The file precious must outlive them.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/store/setup"
+	"halyard.example/kedge/internal/control/setup"
 )
 
 // NewStore does what `kedge init` does at a path, and returns it.

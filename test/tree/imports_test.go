@@ -16,12 +16,24 @@ const root = "../.."
 const leader = "internal/control/coordinator/"
 
 // leaderLayers are the leader's packages, each of which may import only those before it.
-var leaderLayers = strings.Fields("term fleet roles copies witness runs tasks inspect storework attempts triage restores collect repair timekeeper handover storelog orders status commands")
+var leaderLayers = strings.Fields("term fleet roles copies confirm runs tasks inspect storework attempts triage restores collect repair timekeeper handover storelog orders status commands")
 
 const launch = "internal/launch/"
 
-// launchLayers are the same for `kedge run`.
-var launchLayers = strings.Fields("waits topology facts supervisor process mpi slurm watched")
+// launchLayers are the same for the packages that start a job.
+var launchLayers = strings.Fields("waits facts supervisor process mpi slurm")
+
+// directories are all those under internal, in the same kind of order.
+var directories = strings.Fields("base store format control node launch adapt ops run lab")
+
+func TestEachDirectoryHasItsPlaceInTheOrder(t *testing.T) {
+	found, err := filepath.Glob(filepath.Join(root, "internal/*"))
+	require.NoError(t, err)
+	for i := range found {
+		found[i] = filepath.Base(found[i])
+	}
+	require.ElementsMatch(t, directories, found)
+}
 
 func TestEachOfTheLeadersPackagesHasALayer(t *testing.T) {
 	files, err := filepath.Glob(filepath.Join(root, leader, "*/*.go"))
@@ -36,16 +48,19 @@ func TestEachOfTheLeadersPackagesHasALayer(t *testing.T) {
 func TestImportsFollowTheLayers(t *testing.T) {
 	type rule struct{ packages, banned, reason string }
 	rules := []rule{
-		{`^(client|reader|examples|internal/(base|control|format|launch|node|ops|store))\b`, `^internal/lab/`, "the product must not depend on its laboratory"},
-		{`^(reader|internal/format)\b`, `^internal/(node|control)/`, "reading a checkpoint must need no running service"},
-		{`^internal/(node|control)\b`, `^internal/ops/`, "an agent must not depend on the commands that operate it"},
-		{`^internal/base\b`, `^(client|reader|internal/(control|format|launch|node|ops|store))\b`, "all else is built on base"},
+		{`^(client|reader|examples)\b`, `^internal/lab/`, "the product must not depend on its laboratory"},
+		{`^reader\b`, `^internal/(node|control)/`, "reading a checkpoint must need no running service"},
+		{`^internal/base\b`, `^(client|reader)\b`, "all else is built on base"},
 		{`^internal/control/catalog\b`, `^internal/control/`, "the catalog must be the same on every voter"},
 	}
 	for dir, layers := range map[string][]string{leader: leaderLayers, launch: launchLayers} {
 		for i, name := range layers[:len(layers)-1] {
 			rules = append(rules, rule{"^" + dir + name + "$", "^" + dir + "(" + strings.Join(layers[i+1:], "|") + ")$", "that is a higher layer"})
 		}
+	}
+	for i, name := range directories[:len(directories)-1] {
+		later := strings.Join(directories[i+1:], "|")
+		rules = append(rules, rule{`^internal/` + name + `\b`, `^internal/(` + later + `)\b`, "that is a later directory"})
 	}
 	list := exec.Command("go", "list", "-f", `{{.Module.Path}} {{.ImportPath}} {{join .Deps " "}}`, "./...")
 	list.Dir = root

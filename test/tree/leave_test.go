@@ -14,7 +14,7 @@ import (
 // Any package can fill in a message, so the types Reportable and Dispensable cannot see to this by themselves.
 func TestTheLeaderAnnouncesAndDeletesOnlyWithLeave(t *testing.T) {
 	for home, acts := range map[string]string{
-		"witness/reportable.go":  `(Kind|State)(:| =) +"(saved|durable)"|return "(saved|durable)"|pb\.Outcome\{[^}]*\bId:`,
+		"confirm/reportable.go":  `(Kind|State)(:| =) +"(saved|durable)"|return "(saved|durable)"|pb\.Outcome\{[^}]*\bId:`,
 		"collect/dispensable.go": `\b(Drop|Dispensable)(:| =) |[dD]own\.Forget =|Entry_Collect\{|storejob\.Sweep\{`,
 	} {
 		var found []string

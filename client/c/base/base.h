@@ -171,14 +171,14 @@ bool kdg_remove(struct items *items, const char *name);
 void kdg_free_items(struct items *items);
 void kdg_list(struct list *list, const char *name);
 
-/* clerk.c */
-struct clerk *kdg_new_clerk(void);
-bool kdg_await_idle(struct clerk *c, int64_t deadline);
-bool kdg_await_report(struct clerk *c, int64_t deadline);
-void kdg_assign(struct clerk *c, void (*task)(void *), void *argument);
-void kdg_report(struct clerk *c);
-bool kdg_is_wanted(const struct clerk *c);
-void kdg_dismiss(struct clerk *c, void (*task)(void *), void *argument);
+/* io_thread.c */
+struct io_thread *kdg_new_io_thread(void);
+bool kdg_await_idle(struct io_thread *c, int64_t deadline);
+bool kdg_await_report(struct io_thread *c, int64_t deadline);
+void kdg_assign(struct io_thread *c, void (*task)(void *), void *argument);
+void kdg_report(struct io_thread *c);
+bool kdg_is_wanted(const struct io_thread *c);
+void kdg_dismiss(struct io_thread *c, void (*task)(void *), void *argument);
 
 /* strided.c. Offsets count in the array's dense form. */
 void kdg_find_runs(struct strided *s, const kedge_field_t *field, const struct description *d);

@@ -1,5 +1,5 @@
 /* A rank's part in the search for forgotten state, which follows a rehearsal that was not exact. It only lends its
- * memory to `kedge rehearsal audit`, which does the work (internal/launch/rehearse/audit). */
+ * memory to `kedge rehearsal audit`, which does the work (internal/run/rehearse/audit). */
 #include "private.h"
 #include <spawn.h>
 #include <sys/wait.h>

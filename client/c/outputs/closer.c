@@ -14,7 +14,7 @@ static int listen_to(const char *path, uint64_t events) {
 }
 
 static int listen_beside(const char *place, uint64_t events) {
-  char directory[BERTH_PATH_BYTES];
+  char directory[RUN_FILE_PATH_BYTES];
   snprintf(directory, sizeof directory, "%.*s/", (int)(strrchr(place, '/') - place), place);
   return listen_to(directory, events | FAN_EVENT_ON_CHILD);
 }

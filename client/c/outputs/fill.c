@@ -1,9 +1,9 @@
 /* Gives a run's file the rows with which it begins. No other run's file changes until it takes the output over. */
-#include "berth.h"
+#include "run_file.h"
 
 /* For a run that restores again. What the program has written since its last checkpoint is to be kept as a cut. */
-static int end_feed(struct berth *b, char *text) {
-  char note[BERTH_PATH_BYTES];
+static int end_feed(struct run_file *b, char *text) {
+  char note[RUN_FILE_PATH_BYTES];
   int code = kdg_feed_ends(b, 0, text);
   if (!code && (!kdg_feed_rest(b) || (unlink(kdg_run_entry(b, b->run, ".fed", note)) && errno != ENOENT) || !kdg_sync_directory(note)))
     return kdg_output_error(text, "copy", b->name);
@@ -12,7 +12,7 @@ static int end_feed(struct berth *b, char *text) {
 }
 
 /* Such a descriptor would go on at its old offset, and a Fortran library may even truncate the file there. */
-static int check_descriptors_of(const struct berth *b, struct mark mark, char *text) {
+static int check_descriptors_of(const struct run_file *b, struct mark mark, char *text) {
   struct stat info;
   if (b->fed) return KEDGE_OK;
   if ((!stat(b->file, &info) && info.st_size == (mark.bytes > 0 ? mark.bytes : 0)) || !kdg_is_open_here(b->file, OPEN_TO_OVERWRITE)) return KEDGE_OK;
@@ -20,10 +20,10 @@ static int check_descriptors_of(const struct berth *b, struct mark mark, char *t
                  "If the program must open it first, leave the file to `kedge run --output`", b->name);
 }
 
-int kdg_fill_berth(struct berth *b, struct mark mark, char *text) {
-  int code = kdg_join_berth(b, text);
+int kdg_fill_run_file(struct run_file *b, struct mark mark, char *text) {
+  int code = kdg_join_run_file(b, text);
   if (!code) code = check_descriptors_of(b, mark, text);
-  if (!code) code = kdg_stage_berth(b, text);
+  if (!code) code = kdg_stage_run_file(b, text);
   if (code) return code;
   if (!b->t.live) b->t.filled = true, b->t.away = false;
   b->t.mark = mark;
@@ -34,8 +34,8 @@ int kdg_fill_berth(struct berth *b, struct mark mark, char *text) {
 }
 
 /* No verdict holds the other ranks back while the keeper copies. It makes the spare last. */
-static int await_keeper(const struct berth *b, char *text) {
-  char spare[BERTH_PATH_BYTES];
+static int await_keeper(const struct run_file *b, char *text) {
+  char spare[RUN_FILE_PATH_BYTES];
   struct stat info;
   bool filled;
   for (int64_t deadline = 0, bytes = -1; !(filled = !access(kdg_run_entry(b, b->run, ".spare", spare), F_OK)); usleep(20000)) {
@@ -46,7 +46,7 @@ static int await_keeper(const struct berth *b, char *text) {
 }
 
 /* `latest` is NULL if the file has gone. What another rank of this run has added is no change of the user's, and nor is a cut that no restore has undone. */
-static int note_finding(const struct berth *b, struct mark finished, const char *latest, bool by_other_rank, struct finding *finding, char *text) {
+static int note_finding(const struct run_file *b, struct mark finished, const char *latest, bool by_other_rank, struct finding *finding, char *text) {
   struct mark now = finished;
   struct stat info;
   int fd = -1, code = latest && !by_other_rank ? kdg_open_output(latest, &fd, &info, text) : KEDGE_OK;
@@ -58,8 +58,8 @@ static int note_finding(const struct berth *b, struct mark finished, const char 
 }
 
 /* Only the ranks that have finished an output hold its mark. A restore leaves that on the file too, for a rank that has come back. */
-int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint now, char *text) {
-  char run[RUN_DIGITS + 1], spare[BERTH_PATH_BYTES];
+int kdg_resume_run_file(struct run_file *b, const struct mark *finished, struct stint now, char *text) {
+  char run[RUN_DIGITS + 1], spare[RUN_FILE_PATH_BYTES];
   struct stat info;
   struct mark whole, kept;
   bool filled, placed, aside = false;
@@ -85,12 +85,12 @@ int kdg_resume_berth(struct berth *b, const struct mark *finished, struct stint 
     finished = &whole, b->t.in_turn = true;
   }
   b->t.continued = finished && !finding.mark.sum && (b->left || by_other_rank);
-  if (code || !finished || (code = kdg_fill_berth(b, *finished, text))) return kdg_unfill_berth(b), code;
+  if (code || !finished || (code = kdg_fill_run_file(b, *finished, text))) return kdg_unfill_run_file(b), code;
   return b->t.keeper ? KEDGE_OK : await_keeper(b, text);
 }
 
 /* A file of --output has one writer, and is only a copy. Other ranks may already be writing to any other. */
-int kdg_check_not_inherited(struct berth *b, char *text) {
+int kdg_check_not_inherited(struct run_file *b, char *text) {
   if (!b->t.inherited || b->t.filled) return KEDGE_OK;
   if (!b->fed)
     return kdg_say(text, KEDGE_EUNSAFE, "an earlier start with this run's ID has left rows in the output \"%s\"; leave the retries to `kedge run`, or give each start a new KEDGE_RUN", b->name);
@@ -101,8 +101,8 @@ int kdg_check_not_inherited(struct berth *b, char *text) {
   return code;
 }
 
-void kdg_unfill_berth(struct berth *b) {
-  char spare[BERTH_PATH_BYTES];
+void kdg_unfill_run_file(struct run_file *b) {
+  char spare[RUN_FILE_PATH_BYTES];
   if (b->t.live || !b->t.copied || (unlink(kdg_run_entry(b, b->run, ".spare", spare)) && errno != ENOENT)) return;
   b->t.spared = false;
   if (!truncate(b->file, 0)) b->t.filled = b->t.away = b->t.copied = false, b->t.common = 0;

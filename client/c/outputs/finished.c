@@ -114,8 +114,8 @@ static bool has_stayed(const kedge_t *k, const struct finish *origin) {
 
 static bool has_version(const char *name) {
   char why[KEDGE_ERROR_BYTES];
-  struct berth *b = NULL;
-  bool found = !kdg_new_berth(name, "", NO_RANK, &b, why) && (!access(b->place, F_OK) || !access(b->aside, F_OK));
+  struct run_file *b = NULL;
+  bool found = !kdg_new_run_file(name, "", NO_RANK, &b, why) && (!access(b->place, F_OK) || !access(b->aside, F_OK));
   free(b);
   return found;
 }
@@ -130,7 +130,7 @@ static void bypass_directory(char *name, const char *directory) {
 /* If the job has been moved or copied, what lay below the rank's directory has come along.
  * A mark is left out if another rank had gone on from it by the checkpoint, since that one holds the later mark. */
 static bool merge_finishes(const kedge_t *k, const struct item *saved, struct finishes *all) {
-  char name[LIST_NAME_BYTES], moved[2 * BERTH_PATH_BYTES];
+  char name[LIST_NAME_BYTES], moved[2 * RUN_FILE_PATH_BYTES];
   const struct finishes list = {saved->text, saved->bytes};
   const struct finish *origin = next_finish(&list, NULL);
   bool whole = true;
@@ -161,7 +161,7 @@ static bool merge_saved_finishes(const kedge_t *k, struct finishes *all) {
 }
 
 /* Lost work has named it again, or a restore has cut it. */
-static bool is_disturbed(const struct berth *b, struct mark mark, struct finding again) {
+static bool is_disturbed(const struct run_file *b, struct mark mark, struct finding again) {
   char run[RUN_DIGITS + 1], why[KEDGE_ERROR_BYTES];
   struct stat info;
   struct mark now = {0};
@@ -176,22 +176,22 @@ static bool is_disturbed(const struct berth *b, struct mark mark, struct finding
 /* The lines tell a later restore that any other rank's mark is no longer the latest, and that lost work may follow it. If they fail, so does the copy that follows. */
 static void take_mark(const kedge_t *k, struct output *o, struct mark mark) {
   o->mark = mark;
-  if (k->size > 1) kdg_list_taking(o->berth->name, mark, kdg_stint_of(k).course + 1, kdg_stint_of(k).calls);
-  if (!kdg_listed_finding(o->berth->name, mark).listed) kdg_list_finding(o->berth->name, mark, (struct finding){.found = true});
+  if (k->size > 1) kdg_list_taking(o->run_file->name, mark, kdg_stint_of(k).course + 1, kdg_stint_of(k).calls);
+  if (!kdg_listed_finding(o->run_file->name, mark).listed) kdg_list_finding(o->run_file->name, mark, (struct finding){.found = true});
 }
 
 /* One that the rank has named before this restore needs no guardian. */
-static bool hand_to_own_output(kedge_t *k, const struct berth *b, struct mark mark) {
+static bool hand_to_own_output(kedge_t *k, const struct run_file *b, struct mark mark) {
   bool own = false;
   FOR_OUTPUTS(o, k) {
-    if (strcmp(o->berth->place, b->place)) continue;
+    if (strcmp(o->run_file->place, b->place)) continue;
     if (own = true, o->mark.bytes == NO_OUTPUT) take_mark(k, o, mark);
   }
   return own;
 }
 
 /* Another rank's directory may have become anything in a job that has moved, so there the rows decide. */
-static bool is_finish_of(const struct finish *f, bool moved, const struct berth *b) {
+static bool is_finish_of(const struct finish *f, bool moved, const struct run_file *b) {
   char why[KEDGE_ERROR_BYTES];
   struct mark now;
   if (!strcmp(f->name, b->name)) return true;
@@ -200,27 +200,27 @@ static bool is_finish_of(const struct finish *f, bool moved, const struct berth 
 
 /* The user may have moved the file away, which then begins anew. */
 static void take_others_mark(const kedge_t *k, struct output *o) {
-  if (!k->outputs->saved_finishes.count || (access(o->berth->aside, F_OK) && (o->berth->fed || access(o->berth->place, F_OK)))) return;
+  if (!k->outputs->saved_finishes.count || (access(o->run_file->aside, F_OK) && (o->run_file->fed || access(o->run_file->place, F_OK)))) return;
   FOR_ITEMS(saved, &k->outputs->saved_finishes) {
     const struct finishes list = {saved->text, saved->bytes};
     bool moved = next_finish(&list, NULL) && !has_stayed(k, next_finish(&list, NULL));
     FOR_FINISHES(f, &list)
-      if (f->mark.bytes > o->mark.bytes && is_finish_of(f, moved || f->note, o->berth)) take_mark(k, o, f->mark);
+      if (f->mark.bytes > o->mark.bytes && is_finish_of(f, moved || f->note, o->run_file)) take_mark(k, o, f->mark);
   }
 }
 
 /* Whether some rank has named it before this restore. Another may have finished it again already. */
 static bool is_taken(const kedge_t *k, const struct finish *f) {
   char why[KEDGE_ERROR_BYTES];
-  struct berth *b = NULL;
-  bool taken = kdg_saved(k)->ranks && f->mark.held & HELD_ALONE && !kdg_new_berth(f->name, k->run, NO_RANK, &b, why) &&
+  struct run_file *b = NULL;
+  bool taken = kdg_saved(k)->ranks && f->mark.held & HELD_ALONE && !kdg_new_run_file(f->name, k->run, NO_RANK, &b, why) &&
                (!access(b->file, F_OK) || kdg_last_turn(b).course == kdg_stint_of(k).course + 1);
   free(b);
-  FOR_OUTPUTS(o, k) taken |= !strcmp(o->berth->name, f->name);
+  FOR_OUTPUTS(o, k) taken |= !strcmp(o->run_file->name, f->name);
   return taken;
 }
 
-static void leave_mark_on_file(const struct berth *b, uint64_t course, struct mark mark) {
+static void leave_mark_on_file(const struct run_file *b, uint64_t course, struct mark mark) {
   char why[KEDGE_ERROR_BYTES];
   struct mark now;
   const char *names[] = {b->aside, b->place};
@@ -229,8 +229,8 @@ static void leave_mark_on_file(const struct berth *b, uint64_t course, struct ma
 }
 
 /* Takes b. The stamps come before the verdict, so that no other rank can name the output first. */
-static int guard_finish(kedge_t *k, struct berth *b, struct mark mark) {
-  char file[BERTH_PATH_BYTES];
+static int guard_finish(kedge_t *k, struct run_file *b, struct mark mark) {
+  char file[RUN_FILE_PATH_BYTES];
   uint64_t course = kdg_stint_of(k).course + 1;
   struct finding again = kdg_listed_finding(b->name, mark);
   kdg_raise_stamp(b->aside, kdg_stamp_of(k)), kdg_raise_stamp(b->place, kdg_stamp_of(k));
@@ -248,8 +248,8 @@ int kdg_guard_finishes(kedge_t *k) {
   struct finishes all;
   int code = merge_saved_finishes(k, &all) ? KEDGE_OK : kdg_fail_errno(k, "list the finished outputs");
   FOR_FINISHES(f, &all) {
-    struct berth *b = NULL;
-    bool found = !code && !(f->mark.held & HELD_BY_OTHERS) && !kdg_new_berth(f->name, k->run, NO_RANK, &b, why);
+    struct run_file *b = NULL;
+    bool found = !code && !(f->mark.held & HELD_BY_OTHERS) && !kdg_new_run_file(f->name, k->run, NO_RANK, &b, why);
     bool unnamed = found && !hand_to_own_output(k, b, f->mark);
     if (unnamed && f->note) f->mark.held |= UNGUARDED, leave_mark_on_file(b, kdg_stint_of(k).course + 1, f->mark);
     if (unnamed && !f->note) code = guard_finish(k, b, f->mark);

@@ -18,12 +18,12 @@ bool kdg_is_compressed(const char *name, int fd) {
 }
 
 /* The rank's entry among the file's users serves for a trial write. */
-static int open_emptied_probe(const struct berth *b) {
-  char probe[BERTH_PATH_BYTES];
+static int open_emptied_probe(const struct run_file *b) {
+  char probe[RUN_FILE_PATH_BYTES];
   return open(kdg_name_member(b, probe), O_WRONLY | O_TRUNC | O_CLOEXEC);
 }
 
-static bool close_probe(const struct berth *b, int fd) {
+static bool close_probe(const struct run_file *b, int fd) {
   int error = errno;
   bool closed = !close(fd);
   if (!closed) error = errno;
@@ -32,7 +32,7 @@ static bool close_probe(const struct berth *b, int fd) {
 }
 
 /* gfortran reports no failed write, and a unit that has been closed cannot be asked for its length. */
-bool kdg_takes_a_write(const struct berth *b) {
+bool kdg_takes_a_write(const struct run_file *b) {
   static const char block[DISK_BLOCK] = {1};
   int fd = open_emptied_probe(b);
   if (fd < 0) return errno == ENOENT || errno == ESTALE; /* the next call tells of that */
@@ -41,7 +41,7 @@ bool kdg_takes_a_write(const struct berth *b) {
 }
 
 /* A disk fills at the end of a block. Zeros that begin elsewhere are the program's own, as an unset string has. */
-static bool has_run_of_zeros(struct berth *b, int fd, int64_t at, int64_t end) {
+static bool has_run_of_zeros(struct run_file *b, int fd, int64_t at, int64_t end) {
   char piece[SUMMED_BLOCK];
   for (ssize_t got; !b->has_zeros && at < end && (got = pread(fd, piece, kdg_min((uint64_t)(end - at), sizeof piece), at)) > 0; at += got) {
     const char *zero = memchr(piece, 0, (size_t)got);
@@ -54,7 +54,7 @@ static bool has_run_of_zeros(struct berth *b, int fd, int64_t at, int64_t end) {
 }
 
 /* A file system that compresses does so. */
-static bool turns_zeros_into_holes(const struct berth *b, uint64_t bytes) {
+static bool turns_zeros_into_holes(const struct run_file *b, uint64_t bytes) {
   char *zeros = calloc(1, bytes);
   int fd = zeros ? open_emptied_probe(b) : -1;
   bool turns = fd >= 0 && write(fd, zeros, bytes) == (ssize_t)bytes && !fsync(fd) && lseek(fd, 0, SEEK_HOLE) < (off_t)bytes;
@@ -63,14 +63,14 @@ static bool turns_zeros_into_holes(const struct berth *b, uint64_t bytes) {
   return turns;
 }
 
-static bool has_unwritten_part(struct berth *b, int fd, int64_t at, int64_t end) {
+static bool has_unwritten_part(struct run_file *b, int fd, int64_t at, int64_t end) {
   off_t hole = b->makes_holes ? -1 : lseek(fd, at, SEEK_HOLE);
   if (hole < 0 || hole >= end) return false;
   return !(b->makes_holes = turns_zeros_into_holes(b, 2 * kdg_min((uint64_t)(end - hole), LARGEST_RECORD)));
 }
 
 /* After a failed write gfortran drops its buffer, and goes on at the right offset. That leaves a gap of about 4,000 bytes or more. */
-void kdg_refuse_gap(struct gate *gate, struct berth *b, enum unit unit, int64_t at, int64_t end) {
+void kdg_refuse_gap(struct gate *gate, struct run_file *b, enum unit unit, int64_t at, int64_t end) {
   int64_t shift = b->fed ? b->feed.skipped - b->feed.base : 0;
   int fd = unit > DIRECT_UNIT && !gate->spoilt && at < end ? open(b->fed ? b->place : b->file, O_RDONLY | O_CLOEXEC | O_NONBLOCK) : -1;
   bool gap = fd >= 0 && (has_unwritten_part(b, fd, at + shift, end + shift) || (unit == FORMATTED_UNIT && has_run_of_zeros(b, fd, at + shift, end + shift)));

@@ -3,7 +3,7 @@
  *
  * `kedge run` sees the scripts around it, and hides the output from those that it starts. They can hold only a file that they have made
  * at its name, and only until they end. Such a file's entry begins with LAUNCHED. */
-#include "berth.h"
+#include "run_file.h"
 #include "../base/ulimits.h"
 
 #include <dirent.h>
@@ -22,7 +22,7 @@ static bool leads_to(const char *path, const struct stat *info) {
 
 /* The entry goes by the inode, so that a second try makes no second one. A copy of the job has other inodes under those numbers. */
 static bool link_former(const char *directory, const char *prefix, const char *path, const struct stat *info) {
-  char entry[BERTH_PATH_BYTES + 32];
+  char entry[RUN_FILE_PATH_BYTES + 32];
   if (!kdg_make_own_directory(directory, 0700)) return false;
   for (uintmax_t number = info->st_ino;; number++) {
     snprintf(entry, sizeof entry, "%s/%s%ju", directory, prefix, number);
@@ -32,8 +32,8 @@ static bool link_former(const char *directory, const char *prefix, const char *p
   }
 }
 
-int kdg_keep_former(const struct berth *b, const char *path, char *text) {
-  char directory[BERTH_PATH_BYTES];
+int kdg_keep_former(const struct run_file *b, const char *path, char *text) {
+  char directory[RUN_FILE_PATH_BYTES];
   struct stat info;
   bool launched = kdg_env("KEDGE_OUTPUT_ROLL");
   if (launched && path != b->place) return KEDGE_OK;
@@ -55,7 +55,7 @@ static bool is_local(int fd) {
 }
 
 /* A file that is not at its name is a run's that has not closed, whose ranks must be shut out and not waited for. */
-bool kdg_is_finished_file_held(const struct berth *b) {
+bool kdg_is_finished_file_held(const struct run_file *b) {
   int fd = b->rank == NO_RANK || kdg_env("KEDGE_OUTPUT_ROLL") ? -1 : open(b->place, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
   bool held = fd >= 0 && !grants_lease(fd, F_RDLCK) && ((errno == EAGAIN && is_local(fd)) || kdg_is_open_in_sight(b->place));
   kdg_close(&fd);
@@ -63,17 +63,17 @@ bool kdg_is_finished_file_held(const struct berth *b) {
 }
 
 /* A reader would get zeros from a hole, but that moves no byte that is appended meanwhile. A file with a second name is still the output, or a cut, or the user's. */
-static void free_shared_start(const struct berth *b, int former, int own) {
+static void free_shared_start(const struct run_file *b, int former, int own) {
   char why[KEDGE_ERROR_BYTES];
   struct stat info;
   int64_t shared = 0;
-  if (fstat(former, &info) || !S_ISREG(info.st_mode) || info.st_nlink != 1 || !is_local(former) || !grants_lease(former, F_WRLCK) || kdg_check_berth(b, why)) return;
+  if (fstat(former, &info) || !S_ISREG(info.st_mode) || info.st_nlink != 1 || !is_local(former) || !grants_lease(former, F_WRLCK) || kdg_check_run_file(b, why)) return;
   while (kdg_are_equal(former, shared, own, shared, FREED_BLOCK)) shared += FREED_BLOCK;
   if (shared) fallocate(former, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, shared);
 }
 
-void kdg_thin_formers(const struct berth *b, int own) {
-  char directory[BERTH_PATH_BYTES];
+void kdg_thin_formers(const struct run_file *b, int own) {
+  char directory[RUN_FILE_PATH_BYTES];
   DIR *formers = opendir(kdg_name_beside(b, "old", directory));
   for (const struct dirent *e; formers && (e = readdir(formers));) {
     int fd = openat(dirfd(formers), e->d_name, O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
@@ -83,8 +83,8 @@ void kdg_thin_formers(const struct berth *b, int own) {
   if (formers) closedir(formers);
 }
 
-int kdg_release_formers(const struct berth *b, char *text) {
-  char directory[BERTH_PATH_BYTES];
+int kdg_release_formers(const struct run_file *b, char *text) {
+  char directory[RUN_FILE_PATH_BYTES];
   DIR *formers = opendir(kdg_name_beside(b, "old", directory));
   if (!formers) return KEDGE_OK;
   int code = KEDGE_OK, output = open(b->place, O_RDONLY | O_NONBLOCK | O_CLOEXEC);

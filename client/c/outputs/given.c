@@ -1,4 +1,4 @@
-/* The outputs that `kedge run --output` gives, in KEDGE_OUTPUT_0, KEDGE_OUTPUT_1 and so on. See internal/launch/outputs. */
+/* The outputs that `kedge run --output` gives, in KEDGE_OUTPUT_0, KEDGE_OUTPUT_1 and so on. See internal/adapt/outputs. */
 #include "private.h"
 
 static const char *given_pattern(int index) {
@@ -21,11 +21,11 @@ bool kdg_next_given(const kedge_t *k, int *index, char name[MAX_NAME + 1]) {
   return false;
 }
 
-bool kdg_first_given(char absolute[BERTH_PATH_BYTES]) {
+bool kdg_first_given(char absolute[RUN_FILE_PATH_BYTES]) {
   char name[MAX_NAME + 1];
   if (!given_pattern(0)) return false;
   name_for_rank(given_pattern(0), 0, name);
-  snprintf(absolute, BERTH_PATH_BYTES, "%s%s%s", *name == '/' ? "" : kdg_env("KEDGE_OUTPUT_DIR"), *name == '/' ? "" : "/", name);
+  snprintf(absolute, RUN_FILE_PATH_BYTES, "%s%s%s", *name == '/' ? "" : kdg_env("KEDGE_OUTPUT_DIR"), *name == '/' ? "" : "/", name);
   return true;
 }
 

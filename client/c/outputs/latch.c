@@ -1,13 +1,13 @@
 /* Ranks may name and drop one output with no barrier in between. The link RUN.latch lets only one at a time join the run's file and fill it,
  * or rename that into place. It names its rank. A holder that dies has failed the run, so nobody takes the link from it. */
-#include "berth.h"
+#include "run_file.h"
 #include "../base/ulimits.h"
 
 enum { LONGEST_LATCH_PAUSE_US = 200000 };
 
 /* It waits for as long as the link changes hands, or the file grows. */
-int kdg_latch_berth(const struct berth *b, char *text) {
-  char path[BERTH_PATH_BYTES], own[16];
+int kdg_latch_run_file(const struct run_file *b, char *text) {
+  char path[RUN_FILE_PATH_BYTES], own[16];
   uint64_t seen = 0, pause = 500;
   snprintf(own, sizeof own, "%d", b->rank);
   kdg_run_entry(b, b->run, ".latch", path);
@@ -26,7 +26,7 @@ int kdg_latch_berth(const struct berth *b, char *text) {
 }
 
 /* If this fails, the next rank tells of it. */
-void kdg_unlatch_berth(const struct berth *b) {
-  char path[BERTH_PATH_BYTES];
+void kdg_unlatch_run_file(const struct run_file *b) {
+  char path[RUN_FILE_PATH_BYTES];
   unlink(kdg_run_entry(b, b->run, ".latch", path)), rmdir(b->home);
 }

@@ -1,4 +1,4 @@
-/* Finds the descriptors that the program and its scripts have for a file. Even from the clerk, "self" has the program's. */
+/* Finds the descriptors that the program and its scripts have for a file. Even from the I/O thread, "self" has the program's. */
 #include "../base/base.h"
 #include "rewind.h"
 
@@ -178,7 +178,7 @@ static void list_ancestors_files(void) {
   }
 }
 
-/* See internal/launch/scriptfiles.go. */
+/* See internal/run/scriptfiles.go. */
 static bool is_open_around_launch(const char *real) {
   const char *listed = kdg_env("KEDGE_LAUNCHER_FILES");
   char hash[17];

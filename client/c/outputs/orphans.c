@@ -9,7 +9,7 @@
 /* An item's text. The item is named as the output's region, and `placed` says that the region was still to be restored. */
 struct ward {
   struct mark mark;
-  struct berth *berth; /* NULL if no file was found */
+  struct run_file *run_file; /* NULL if no file was found */
   bool orphaned;       /* it was live at the checkpoint, and no rank has been seen to own it */
   bool doubtful;       /* that file may be another job's, or this job's may lie elsewhere */
 };
@@ -52,7 +52,7 @@ static bool was_saved_here(const kedge_t *k, const char *name) {
 }
 
 /* Release 0.2.0 saved a mark's first word, and 0.3.0 its first three. */
-int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct mark *mark, uint64_t bytes) {
+int kdg_protect_mark(kedge_t *k, const char *name, const struct run_file *b, struct mark *mark, uint64_t bytes) {
   int64_t words = (int64_t)(bytes / sizeof(int64_t));
   int code = kedge_protect_same(k, name, mark, "i8", words > 1, &words, KEDGE_ORDER_C);
   char description[MAX_DESCRIPTION];
@@ -63,7 +63,7 @@ int kdg_protect_mark(kedge_t *k, const char *name, const struct berth *b, struct
 }
 
 static bool is_same_name(const char *directory, const char *name, const char *own) {
-  char path[PATH_MAX + MAX_NAME + 2], beside[BERTH_PATH_BYTES];
+  char path[PATH_MAX + MAX_NAME + 2], beside[RUN_FILE_PATH_BYTES];
   struct stat theirs, ours;
   snprintf(path, sizeof path, "%s/%s", *name == '/' ? "" : directory, name), snprintf(beside, sizeof beside, "%s", own);
   char *base = strrchr(path, '/') + 1, *own_base = strrchr(beside, '/') + 1;
@@ -73,7 +73,7 @@ static bool is_same_name(const char *directory, const char *name, const char *ow
 }
 
 /* In a job that has been moved or copied, what lay below the rank's directory has come along. */
-static bool is_saved_name_of(const kedge_t *k, const char *saved, const struct berth *b) {
+static bool is_saved_name_of(const kedge_t *k, const char *saved, const struct run_file *b) {
   char directory[MOST_DIRECTORY_BYTES + 1];
   const char *here = b->fed ? kdg_env("KEDGE_OUTPUT_DIR") : k->outputs->directory;
   bool stayed = was_saved_here(k, saved);
@@ -84,8 +84,8 @@ static bool is_saved_name_of(const kedge_t *k, const char *saved, const struct b
   return *below == '/' && strlen(saved) > strlen(below) && !strcmp(saved + strlen(saved) - strlen(below), below);
 }
 
-int kdg_check_not_respelled(kedge_t *k, const char *name, const struct berth *b) {
-  char spare[BERTH_PATH_BYTES];
+int kdg_check_not_respelled(kedge_t *k, const char *name, const struct run_file *b) {
+  char spare[RUN_FILE_PATH_BYTES];
   if (access(b->aside, F_OK) && (b->fed || access(b->place, F_OK)) && access(kdg_name_left_spare(b, spare), F_OK)) return KEDGE_OK;
   FOR_ITEMS(saved, &kdg_saved(k)->items) {
     if (!kdg_value(saved->text, "output=").bytes || kdg_is_finished_list(saved) || kdg_find(&k->outputs->list, saved->name) || !is_saved_name_of(k, saved->name, b)) continue;
@@ -127,7 +127,7 @@ static bool find_wards_directory(const kedge_t *k, const char *name, char direct
   char wards[MOST_DIRECTORY_BYTES + 1], own[MOST_DIRECTORY_BYTES + MAX_NAME + 1];
   if (!saved_directory(k, name, wards)) return false;
   FOR_ITEMS(output, &k->outputs->list) {
-    const struct berth *b = kdg_berth_of(k, output);
+    const struct run_file *b = kdg_run_file_of(k, output);
     if (!b || !saved_directory(k, output->name, own)) continue;
     size_t common = 0;
     for (size_t i = 0; own[i] && own[i] == wards[i]; i++)
@@ -141,18 +141,18 @@ static bool find_wards_directory(const kedge_t *k, const char *name, char direct
   return false;
 }
 
-/* Leaves *berth NULL if the output has left no trace there. It makes no directory. */
-static int look_in(const kedge_t *k, const char *directory, const char *name, struct berth **berth, char *why) {
+/* Leaves *run file NULL if the output has left no trace there. It makes no directory. */
+static int look_in(const kedge_t *k, const char *directory, const char *name, struct run_file **run_file, char *why) {
   char absolute[PATH_MAX + MAX_NAME + 2];
   struct stat info;
   bool found = false;
   snprintf(absolute, sizeof absolute, "%s%s", directory, name);
-  int code = kdg_new_berth(absolute, k->run, NO_RANK, berth, why);
+  int code = kdg_new_run_file(absolute, k->run, NO_RANK, run_file, why);
   if (code) return errno == ENOENT ? KEDGE_OK : code;
-  const char *traces[] = {(*berth)->home, (*berth)->aside, (*berth)->place};
+  const char *traces[] = {(*run_file)->home, (*run_file)->aside, (*run_file)->place};
   for (size_t i = 0; !found && i < sizeof traces / sizeof *traces; i++)
     if (!kdg_look_surely(traces[i], &found, &info)) return kdg_output_error(why, "look for", absolute);
-  if (!found) free(*berth), *berth = NULL;
+  if (!found) free(*run_file), *run_file = NULL;
   return KEDGE_OK;
 }
 
@@ -167,25 +167,25 @@ static int find_ward(const kedge_t *k, const char *name, struct ward *w, char *w
   char here[PATH_MAX], moved[PATH_MAX], saved[MOST_DIRECTORY_BYTES + 1];
   if (*name == '/') {
     w->doubtful = !was_saved_here(k, name) && !keeps_absolute_name(k);
-    return look_in(k, "", name, &w->berth, why);
+    return look_in(k, "", name, &w->run_file, why);
   }
   if (!getcwd(here, sizeof here - 1)) return kdg_output_error(why, "find the directory of", name);
   bool traced = find_wards_directory(k, name, moved);
-  int code = traced ? look_in(k, moved, name, &w->berth, why) : KEDGE_OK;
-  if (!code && !w->berth) code = look_in(k, strcat(here, "/"), name, &w->berth, why);
-  if (code || w->berth) return code;
+  int code = traced ? look_in(k, moved, name, &w->run_file, why) : KEDGE_OK;
+  if (!code && !w->run_file) code = look_in(k, strcat(here, "/"), name, &w->run_file, why);
+  if (code || w->run_file) return code;
   bool known = saved_directory(k, name, saved);
-  if (known) code = look_in(k, saved, name, &w->berth, why);
-  bool away = !w->berth && (traced || !strcmp(saved, here));
+  if (known) code = look_in(k, saved, name, &w->run_file, why);
+  bool away = !w->run_file && (traced || !strcmp(saved, here));
   w->doubtful = !away && !(known && was_saved_here(k, name));
   return code;
 }
 
 static int join_ward(const kedge_t *k, const char *name, struct ward *w, char *why) {
   int code = find_ward(k, name, w, why);
-  if (code || !w->berth) return code;
-  w->berth->rank = k->rank;
-  return kdg_join_berth(w->berth, why);
+  if (code || !w->run_file) return code;
+  w->run_file->rank = k->rank;
+  return kdg_join_run_file(w->run_file, why);
 }
 
 int kdg_join_wards(kedge_t *k) {
@@ -193,39 +193,39 @@ int kdg_join_wards(kedge_t *k) {
   FOR_ITEMS(item, &k->outputs->wards) {
     int code = join_ward(k, item->name, ward(item), why);
     if (code) return kdg_fail(k, code, "%s", why);
-    if (ward(item)->berth) ward(item)->berth->stamp = kdg_stamp_of(k);
+    if (ward(item)->run_file) ward(item)->run_file->stamp = kdg_stamp_of(k);
   }
   return KEDGE_OK;
 }
 
-int kdg_add_ward(kedge_t *k, struct berth *b, struct mark mark) {
+int kdg_add_ward(kedge_t *k, struct run_file *b, struct mark mark) {
   char why[KEDGE_ERROR_BYTES];
   FOR_ITEMS(item, &k->outputs->wards)
-    if (ward(item)->berth && !strcmp(ward(item)->berth->place, b->place)) return free(b), KEDGE_OK;
+    if (ward(item)->run_file && !strcmp(ward(item)->run_file->place, b->place)) return free(b), KEDGE_OK;
   struct item *item = kdg_add(&k->outputs->wards, b->file);
   if (!item || !(item->text = malloc(sizeof(struct ward)))) return kdg_remove(&k->outputs->wards, b->file), free(b), kdg_fail_errno(k, "list the finished outputs");
-  *ward(item) = (struct ward){.mark = mark, .berth = b};
+  *ward(item) = (struct ward){.mark = mark, .run_file = b};
   b->rank = k->rank, b->stamp = kdg_stamp_of(k);
-  int code = kdg_join_berth(b, why);
+  int code = kdg_join_run_file(b, why);
   return code ? kdg_fail(k, code, "%s", why) : KEDGE_OK;
 }
 
 /* A keeper that leaves renames the first entry to the second. If the owner has left, it falls to this rank to rename the file into place. */
 static int leave_if_owned(struct ward *w, char *why) {
-  char path[BERTH_PATH_BYTES];
-  struct berth *b = w->berth;
+  char path[RUN_FILE_PATH_BYTES];
+  struct run_file *b = w->run_file;
   struct stat info;
   bool owned;
   if (!kdg_look_surely(kdg_run_entry(b, b->run, ".keeper", path), &owned, &info) || (!owned && !kdg_look_surely(kdg_run_entry(b, b->run, ".left", path), &owned, &info)))
     return kdg_output_error(why, "look for the rank of", b->name);
-  return owned ? (b->t.settled = true, w->orphaned = false, kdg_leave_berth(b, why)) : KEDGE_OK;
+  return owned ? (b->t.settled = true, w->orphaned = false, kdg_leave_run_file(b, why)) : KEDGE_OK;
 }
 
-static int fill_ward(struct ward *w, char *why) { return kdg_fill_berth(w->berth, w->mark, why); }
+static int fill_ward(struct ward *w, char *why) { return kdg_fill_run_file(w->run_file, w->mark, why); }
 
 static int finish_ward(struct ward *w, char *why) {
-  int code = kdg_take_over(w->berth, why);
-  return code ? code : kdg_leave_berth(w->berth, why);
+  int code = kdg_take_over(w->run_file, why);
+  return code ? code : kdg_leave_run_file(w->run_file, why);
 }
 
 /* Sets *any if some ward is still joined. */
@@ -233,9 +233,9 @@ static int for_wards(kedge_t *k, int (*step)(struct ward *, char *), bool *any) 
   char why[KEDGE_ERROR_BYTES];
   FOR_ITEMS(item, &k->outputs->wards) {
     struct ward *w = ward(item);
-    int code = w->berth && w->berth->t.joined ? step(w, why) : KEDGE_OK;
+    int code = w->run_file && w->run_file->t.joined ? step(w, why) : KEDGE_OK;
     if (code) return kdg_fail(k, code, "%s", why);
-    *any |= w->berth && w->berth->t.joined;
+    *any |= w->run_file && w->run_file->t.joined;
   }
   return KEDGE_OK;
 }
@@ -244,7 +244,7 @@ static int for_wards(kedge_t *k, int (*step)(struct ward *, char *), bool *any) 
 static int check_not_doubtful(kedge_t *k) {
   FOR_ITEMS(item, &k->outputs->wards) {
     const struct ward *w = ward(item);
-    if (w->doubtful && (!w->berth || w->berth->t.joined))
+    if (w->doubtful && (!w->run_file || w->run_file->t.joined))
       return kdg_fail(k, KEDGE_EMISMATCH, "rank %d cannot tell which file is this job's output \"%s\", and so cannot cut it back; save once on %" PRIu64 " ranks first%s",
                       k->rank, item->name, kdg_saved(k)->ranks, *item->name == '/' ? "" : ", or move it to that name in this rank's working directory");
   }
@@ -257,7 +257,7 @@ int kdg_cut_orphans(kedge_t *k) {
   if (!code) code = check_not_doubtful(k);
   if (!code) code = for_wards(k, fill_ward, &any);
   for (const struct item *item = k->outputs->wards.at; !code && item < k->outputs->wards.at + k->outputs->wards.count; item++)
-    if (ward(item)->berth) code = kdg_check_not_outranked(k, ward(item)->berth);
+    if (ward(item)->run_file) code = kdg_check_not_outranked(k, ward(item)->run_file);
   if (code || !any) return code;
   if (!kdg_await_vouch(k, BY_LEADER, k->required_timeout))
     return kdg_fail(k, KEDGE_ETIMEOUT, "the leader did not let rank %d cut back the outputs of the ranks that have gone; run the job again", k->rank);
@@ -271,10 +271,10 @@ int kdg_finish_orphans(kedge_t *k) {
   FOR_ITEMS(item, &k->outputs->wards) {
     struct ward *w = ward(item);
     struct mark now;
-    if (code || !w->orphaned || !w->berth || w->mark.bytes <= 0 || kdg_mark_output(w->berth->name, w->mark.bytes, &now, why) || !now.sum) continue;
+    if (code || !w->orphaned || !w->run_file || w->mark.bytes <= 0 || kdg_mark_output(w->run_file->name, w->mark.bytes, &now, why) || !now.sum) continue;
     w->mark.sum = now.sum, w->mark.events = now.events, w->mark.held |= HELD_ALONE;
-    kdg_stamp_kept(w->berth->place, kdg_stint_of(k).course + 1, w->mark);
-    code = kdg_note_finish(k, w->berth->name, &w->mark);
+    kdg_stamp_kept(w->run_file->place, kdg_stint_of(k).course + 1, w->mark);
+    code = kdg_note_finish(k, w->run_file->name, &w->mark);
   }
   return code;
 }
@@ -282,8 +282,8 @@ int kdg_finish_orphans(kedge_t *k) {
 void kdg_dismiss_wards(kedge_t *k) {
   char why[KEDGE_ERROR_BYTES];
   FOR_ITEMS(item, &k->outputs->wards) {
-    if (ward(item)->berth) kdg_leave_berth(ward(item)->berth, why);
-    free(ward(item)->berth);
+    if (ward(item)->run_file) kdg_leave_run_file(ward(item)->run_file, why);
+    free(ward(item)->run_file);
   }
   kdg_free_items(&k->outputs->wards);
 }

@@ -24,7 +24,7 @@ int kdg_no_answer(kedge_t *k, bool required) {
 void kdg_enliven_outputs(kedge_t *k) {
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     const struct output *o = protected_output(k, &k->outputs->list.at[i]);
-    if (o && !kdg_is_unfilled(k, k->outputs->list.at[i].name)) o->berth->t.live = true;
+    if (o && !kdg_is_unfilled(k, k->outputs->list.at[i].name)) o->run_file->t.live = true;
   }
 }
 
@@ -43,14 +43,14 @@ int kdg_advance_outputs(kedge_t *k, int64_t verdict_at) {
   struct survey *s = k->outputs->survey;
   s->accepted = true;
   pass_vouches(k, verdict_at);
-  int code = kdg_advance_berths(s, kdg_after(k->required_timeout));
+  int code = kdg_advance_run_files(s, kdg_after(k->required_timeout));
   return code == KEDGE_ETIMEOUT ? kdg_no_answer(k, true) : code ? kdg_fail(k, code, "%s", s->error) : KEDGE_OK;
 }
 
 /* The program can write without the links. So while the leader is silent, they wait for a later call. */
 int kdg_claim_outputs(kedge_t *k) {
   if (!k->outputs->survey) return KEDGE_OK;
-  if (!kdg_await_idle(k->outputs->survey->clerk, kdg_after(k->required_timeout))) return kdg_no_answer(k, true);
+  if (!kdg_await_idle(k->outputs->survey->io_thread, kdg_after(k->required_timeout))) return kdg_no_answer(k, true);
   bool silent = k->outputs->survey->unsettled && k->outputs->survey->accepted && k->outputs->survey->vouched[k->outputs->survey->awaited] == kdg_vouched(k, k->outputs->survey->awaited);
   kdg_enliven_outputs(k);
   int code = kdg_advance_outputs(k, 0);
@@ -58,34 +58,34 @@ int kdg_claim_outputs(kedge_t *k) {
   return kdg_await_vouch(k, k->outputs->survey->awaited, silent ? k->max_stall : VOUCH_PATIENCE) ? kdg_advance_outputs(k, 0) : KEDGE_OK;
 }
 
-static int add_output(kedge_t *k, const char *name, const char *directory, bool started, struct berth **berth) {
+static int add_output(kedge_t *k, const char *name, const char *directory, bool started, struct run_file **run_file) {
   char absolute[PATH_MAX + MAX_NAME + 2];
   snprintf(absolute, sizeof absolute, "%s%s%s", *name == '/' ? "" : directory, *name == '/' ? "" : "/", name);
   if (!k->outputs->survey && !(k->outputs->survey = kdg_new_survey())) return kdg_fail_errno(k, "start a thread");
   struct survey *s = k->outputs->survey;
-  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return kdg_no_answer(k, true);
+  if (!kdg_await_idle(s->io_thread, kdg_after(k->required_timeout))) return kdg_no_answer(k, true);
   s->stamp = kdg_stamp_of(k), s->several = k->size > 1;
   bool resumes = started && !kdg_is_unfilled(k, name);
   if (kdg_admit_output(s, absolute, k->run, kdg_stint_of(k), resumes ? &k->outputs->finished : NULL)) return kdg_fail(k, s->code, "%s", s->error);
-  int code = kdg_note_finish(k, s->berth->name, NULL);
+  int code = kdg_note_finish(k, s->run_file->name, NULL);
   if (code) return code;
   struct item *item = kdg_add(&k->outputs->list, name);
   if (!item || (!item->text && !(item->text = calloc(1, sizeof(struct output))))) return kdg_fail_errno(k, "remember the output");
   struct output *o = (struct output *)item->text;
-  *berth = s->berth;
-  if (protected_output(k, item) && o->berth == s->berth) return kdg_forget_refusal(k, name), KEDGE_OK;
-  if (protected_output(k, item) && o->berth->t.settled && (code = kedge_unprotect(k, name))) return code;
-  if ((o->berth && !kdg_enrol_output(k, o->berth->name, false)) || !kdg_enrol_output(k, s->berth->name, true)) return kdg_fail_errno(k, "remember the output");
-  o->berth = s->berth, o->marked_in = kdg_tally(k).calls;
-  o->berth->unvetted = !k->outputs->roll && !kdg_tally(k).calls && !kdg_restored_id(k);
+  *run_file = s->run_file;
+  if (protected_output(k, item) && o->run_file == s->run_file) return kdg_forget_refusal(k, name), KEDGE_OK;
+  if (protected_output(k, item) && o->run_file->t.settled && (code = kedge_unprotect(k, name))) return code;
+  if ((o->run_file && !kdg_enrol_output(k, o->run_file->name, false)) || !kdg_enrol_output(k, s->run_file->name, true)) return kdg_fail_errno(k, "remember the output");
+  o->run_file = s->run_file, o->marked_in = kdg_tally(k).calls;
+  o->run_file->unvetted = !k->outputs->roll && !kdg_tally(k).calls && !kdg_restored_id(k);
   kdg_update_roll(k, 0);
-  return kdg_protect_mark(k, name, o->berth, &o->mark, sizeof o->mark);
+  return kdg_protect_mark(k, name, o->run_file, &o->mark, sizeof o->mark);
 }
 
 int kdg_admit_given_outputs(kedge_t *k) {
   char name[MAX_NAME + 1];
   for (int index = 0; kdg_next_given(k, &index, name);) {
-    struct berth *b = NULL;
+    struct run_file *b = NULL;
     int code = add_output(k, name, kdg_env("KEDGE_OUTPUT_DIR"), false, &b);
     if (code) return code;
     if (!b->fed && !kdg_is_open_here(b->place, OPEN_TO_WRITE)) b->closes = kdg_listen_for_closes(b->place);
@@ -96,7 +96,7 @@ int kdg_admit_given_outputs(kedge_t *k) {
 
 int kdg_give_output_path(kedge_t *k, const char *name, char *path, size_t size, bool started) {
   char directory[PATH_MAX] = "";
-  struct berth *b = NULL;
+  struct run_file *b = NULL;
   if (!kdg_is_name(name, MAX_NAME) || name[strlen(name) - 1] == '/')
     return kdg_fail(k, KEDGE_EINVAL, "an output's name must be a file's path, of 1 to %d bytes of UTF-8; give a relative one", MAX_NAME);
   if (*name != '/' && !getcwd(directory, sizeof directory)) return kdg_fail_errno(k, "find the current directory");
@@ -112,14 +112,14 @@ int kdg_give_output_path(kedge_t *k, const char *name, char *path, size_t size, 
 }
 
 /* No later run would know of an output that was withdrawn while its rows were hidden. */
-static int await_takeover(kedge_t *k, const struct berth *b) {
+static int await_takeover(kedge_t *k, const struct run_file *b) {
   int code = kdg_claim_outputs(k);
   if (!code && !b->t.settled && kdg_await_vouch(k, b->t.by, k->required_timeout)) code = kdg_advance_outputs(k, 0);
   return code || b->t.settled ? code : kdg_tell_of_hidden_rows(b, KEDGE_ETIMEOUT, k->error);
 }
 
 /* A file of --output is `kedge run`'s to finish. */
-static int finish_output(kedge_t *k, struct berth *b) {
+static int finish_output(kedge_t *k, struct run_file *b) {
   char why[KEDGE_ERROR_BYTES];
   struct mark mark;
   struct stat info;
@@ -131,24 +131,24 @@ static int finish_output(kedge_t *k, struct berth *b) {
   struct stint now = kdg_stint_of(k);
   bool stamped = !marked || k->size == 1 ||
                  (kdg_stamp_turn(b, now) && ((b->t.keeper && !b->t.in_turn) || kdg_stamp_shared(b)) && kdg_undo_taking(b->name, mark, now.course, now.calls));
-  int code = !stamped ? kdg_output_error(why, "stamp", b->name) : kdg_leave_berth(b, why);
+  int code = !stamped ? kdg_output_error(why, "stamp", b->name) : kdg_leave_run_file(b, why);
   return code ? kdg_fail(k, code, "%s", why) : marked ? kdg_note_finish(k, b->name, &mark) : KEDGE_OK;
 }
 
-/* The program may move the file as soon as this succeeds, so the rename does not wait for the clerk's syncs. A clerk that is stuck before
- * its report may yet touch the berth. It is then left to rename the file itself, and an output that has begun fails the call. */
+/* The program may move the file as soon as this succeeds, so the rename does not wait for the I/O thread's syncs. A I/O thread that is stuck before
+ * its report may yet touch the run file. It is then left to rename the file itself, and an output that has begun fails the call. */
 static int withdraw_output(kedge_t *k, const char *name) {
   const struct item *item = kdg_find(&k->outputs->list, name);
   const struct output *o = item ? (const struct output *)item->text : NULL;
-  if (!o || !o->berth || o->unsaved) return KEDGE_OK;
-  if (!kdg_await_report(k->outputs->survey->clerk, kdg_after(k->outputs->survey->accepted ? k->required_timeout : k->max_stall)))
+  if (!o || !o->run_file || o->unsaved) return KEDGE_OK;
+  if (!kdg_await_report(k->outputs->survey->io_thread, kdg_after(k->outputs->survey->accepted ? k->required_timeout : k->max_stall)))
     return k->outputs->survey->accepted ? kdg_no_answer(k, true) : KEDGE_OK;
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     const struct output *other = (const struct output *)k->outputs->list.at[i].text;
-    if (other && other->berth == o->berth && protected_output(k, &k->outputs->list.at[i])) return KEDGE_OK;
+    if (other && other->run_file == o->run_file && protected_output(k, &k->outputs->list.at[i])) return KEDGE_OK;
   }
-  int code = o->berth->t.live && !o->berth->t.settled ? await_takeover(k, o->berth) : KEDGE_OK;
-  return !code && kdg_is_listed(k->outputs->survey, o->berth->file) && o->berth->t.settled ? finish_output(k, o->berth) : code;
+  int code = o->run_file->t.live && !o->run_file->t.settled ? await_takeover(k, o->run_file) : KEDGE_OK;
+  return !code && kdg_is_listed(k->outputs->survey, o->run_file->file) && o->run_file->t.settled ? finish_output(k, o->run_file) : code;
 }
 
 int kedge_unprotect(kedge_t *k, const char *name) {
@@ -166,7 +166,7 @@ size_t kdg_count_outputs(const kedge_t *k) {
 static int list_outputs(kedge_t *k) {
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     struct output *o = protected_output(k, &k->outputs->list.at[i]);
-    if (o && !kdg_list_file(k->outputs->survey, o->berth->file)) return kdg_fail_errno(k, "look at the outputs");
+    if (o && !kdg_list_file(k->outputs->survey, o->run_file->file)) return kdg_fail_errno(k, "look at the outputs");
     if (o) o->marked_in = kdg_tally(k).calls;
   }
   return KEDGE_OK;
@@ -176,12 +176,12 @@ static int list_outputs(kedge_t *k) {
 static void review_roll(kedge_t *k) {
   for (size_t i = 0; k->outputs->roll && i < k->outputs->list.count; i++) {
     struct output *o = (struct output *)k->outputs->list.at[i].text;
-    if (o && o->berth && o->marked_in < kdg_tally(k).saved_seq && !protected_output(k, &k->outputs->list.at[i]) && kdg_enrol_output(k, o->berth->name, false)) o->marked_in = UINT64_MAX;
+    if (o && o->run_file && o->marked_in < kdg_tally(k).saved_seq && !protected_output(k, &k->outputs->list.at[i]) && kdg_enrol_output(k, o->run_file->name, false)) o->marked_in = UINT64_MAX;
   }
   kdg_update_roll(k, 0);
 }
 
-static int64_t way_of_writing(const struct output *o) { return o->berth->fed && !o->berth->open ? HELD_FOR_EACH_ROW : 0; }
+static int64_t way_of_writing(const struct output *o) { return o->run_file->fed && !o->run_file->open ? HELD_FOR_EACH_ROW : 0; }
 
 /* Sets *gate if the snapshot may be completed only once the outputs are synced. */
 int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate) {
@@ -190,7 +190,7 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   kdg_date_finishes(k);
   if (code || !s) return code;
   /* To withdraw the outputs is the way to save while their file system hangs. */
-  bool any = kdg_count_outputs(k) || k->outputs->may_grow, idle = kdg_await_idle(s->clerk, any ? deadline : 0);
+  bool any = kdg_count_outputs(k) || k->outputs->may_grow, idle = kdg_await_idle(s->io_thread, any ? deadline : 0);
   kdg_read_status(k);
   review_roll(k);
   if (any && idle) kdg_flush_streams(k);
@@ -206,11 +206,11 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   pass_vouches(k, 0);
   if (kdg_tally(k).saved_seq) kdg_enliven_outputs(k);
   kdg_start_survey(s);
-  if (kdg_await_report(s->clerk, any ? deadline : 0)) kdg_update_finished_marks(s, &k->outputs->finished), k->outputs->may_grow = false;
+  if (kdg_await_report(s->io_thread, any ? deadline : 0)) kdg_update_finished_marks(s, &k->outputs->finished), k->outputs->may_grow = false;
   else if (any) return kdg_no_answer(k, required);
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     struct output *o = protected_output(k, &k->outputs->list.at[i]);
-    if (o) o->mark = kdg_surveyed_mark(s, o->berth->file), o->mark.held = way_of_writing(o);
+    if (o) o->mark = kdg_surveyed_mark(s, o->run_file->file), o->mark.held = way_of_writing(o);
   }
   if (any && s->unsettled) kdg_ask_for_vouch(k);
   *gate = &s->gate;
@@ -222,33 +222,33 @@ void kdg_settle_outputs(kedge_t *k) {
   struct survey *s = k->outputs->survey;
   if (!s || s->gate.state != HANDED_OVER) return;
   int64_t deadline = kdg_after(k->required_timeout);
-  while (s->gate.state == HANDED_OVER && kdg_now() < deadline && !kdg_is_moot(k, s->gate.seq)) kdg_await_idle(s->clerk, kdg_after(SECOND / 20));
+  while (s->gate.state == HANDED_OVER && kdg_now() < deadline && !kdg_is_moot(k, s->gate.seq)) kdg_await_idle(s->io_thread, kdg_after(SECOND / 20));
   if (kdg_shut_gate(&s->gate) && s->gate.seq == kdg_tally(k).calls && kdg_tally(k).skipped_seq < kdg_tally(k).calls) kdg_report_void(k, NOT_SYNCED);
-  if (s->gate.state == SYNCED) kdg_await_idle(s->clerk, deadline); /* the clerk may be about to mark the snapshot complete */
+  if (s->gate.state == SYNCED) kdg_await_idle(s->io_thread, deadline); /* the io_thread may be about to mark the snapshot complete */
 }
 
 /* While the agent is still there to ask. */
 void kdg_claim_outputs_at_last(kedge_t *k) {
-  if (k->outputs->survey && kdg_await_idle(k->outputs->survey->clerk, kdg_after(k->max_stall))) kdg_claim_outputs(k);
+  if (k->outputs->survey && kdg_await_idle(k->outputs->survey->io_thread, kdg_after(k->max_stall))) kdg_claim_outputs(k);
 }
 
-/* A clerk that is stuck leaves when it can. Until then, each name is a link to its file, so that is a failure unless all have been withdrawn. */
+/* A I/O thread that is stuck leaves when it can. Until then, each name is a link to its file, so that is a failure unless all have been withdrawn. */
 int kdg_leave_outputs(kedge_t *k) {
   struct survey *s = k->outputs->survey;
   kdg_dismiss_wards(k);
   if (!s) return KEDGE_OK;
   for (size_t i = 0; i < k->outputs->list.count; i++) {
     const struct output *o = (const struct output *)k->outputs->list.at[i].text;
-    if (o && o->berth) kdg_close(&o->berth->closes), kdg_close(&o->berth->writers);
+    if (o && o->run_file) kdg_close(&o->run_file->closes), kdg_close(&o->run_file->writers);
   }
   review_roll(k);
   kdg_leave_roll(k);
-  bool any = kdg_count_outputs(k) && s->accepted, idle = kdg_await_idle(s->clerk, kdg_after(k->max_stall));
+  bool any = kdg_count_outputs(k) && s->accepted, idle = kdg_await_idle(s->io_thread, kdg_after(k->max_stall));
   int64_t deadline = kdg_after(kdg_count_outputs(k) ? k->required_timeout : k->max_stall);
   if (idle) s->saved_seq = kdg_tally(k).saved_seq;
-  int code = idle ? kdg_leave_berths(s, deadline) : KEDGE_ETIMEOUT;
+  int code = idle ? kdg_leave_run_files(s, deadline) : KEDGE_ETIMEOUT;
   if (code == KEDGE_ESYSTEM) kdg_fail(k, code, "%s", s->error);
-  if (!idle && any && kdg_await_report(s->clerk, deadline)) code = kdg_end_stuck_survey(s, deadline, k->error);
+  if (!idle && any && kdg_await_report(s->io_thread, deadline)) code = kdg_end_stuck_survey(s, deadline, k->error);
   else kdg_end_survey(s);
   k->outputs->survey = NULL;
   if (code != KEDGE_ETIMEOUT) return code;

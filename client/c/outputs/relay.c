@@ -1,5 +1,5 @@
 /* Rows can wait in any process that reads what a rank prints, and nothing shows whether it means to put them in a file of --output.
- * So in a job with --output, a rank prints only to a file, or to where `kedge run` does. See internal/launch/outputs/printing.go. */
+ * So in a job with --output, a rank prints only to a file, or to where `kedge run` does. See internal/adapt/outputs/printing.go. */
 #include "private.h"
 
 #include <dirent.h>
@@ -95,19 +95,19 @@ static bool prints_plainly(int fd) {
   return ends_held(find_starter(), &channel) || (kdg_env("KEDGE_PLAIN_LAUNCHER") && leads_to_launcher(&channel));
 }
 
-const char *kdg_name_word(const char *name, const char *kind, char link[BERTH_PATH_BYTES]) {
-  snprintf(link, BERTH_PATH_BYTES, "%.*s/.kedge-%s-%016" PRIx64, (int)(strrchr(name, '/') - name), name, kind, kdg_hash(0, name));
+const char *kdg_name_word(const char *name, const char *kind, char link[RUN_FILE_PATH_BYTES]) {
+  snprintf(link, RUN_FILE_PATH_BYTES, "%.*s/.kedge-%s-%016" PRIx64, (int)(strrchr(name, '/') - name), name, kind, kdg_hash(0, name));
   return link;
 }
 
 /* The link tells `kedge run` to make no further launch. */
 void kdg_leave_refusal(const char *name, const char *why) {
-  char link[BERTH_PATH_BYTES];
+  char link[RUN_FILE_PATH_BYTES];
   if (!symlink(why, kdg_name_word(name, "refused", link))) kdg_sync_directory(link);
 }
 
 int kdg_check_printing(kedge_t *k) {
-  char first[BERTH_PATH_BYTES];
+  char first[RUN_FILE_PATH_BYTES];
   if (!kdg_first_given(first) || (prints_plainly(STDOUT_FILENO) && prints_plainly(STDERR_FILENO))) return KEDGE_OK;
   int code = kdg_fail(k, KEDGE_EINVAL, "what rank %d prints passes through another process, in which rows for --output could be lost; have the rank write the file itself. "
                       "Give what it prints a file of its own, or leave that to kedge run, with no pipe, and with `kedge launch --` before a script's srun or mpirun", k->rank);
@@ -116,7 +116,7 @@ int kdg_check_printing(kedge_t *k) {
 }
 
 /* A command that the rank runs prints through the rank's own descriptor, and so does not close the file. */
-void kdg_refuse_other_writer(struct gate *gate, struct berth *b) {
+void kdg_refuse_other_writer(struct gate *gate, struct run_file *b) {
   struct heard heard = b->heard;
   b->heard = (struct heard){0};
   bool written = heard.other_write && (heard.other_row || !kdg_is_printed_to(b->place));

@@ -466,7 +466,7 @@ int kdg_keep_unless_begins(const char *name, int fd, int longer, unsigned how, c
   return !fstat(fd, &info) && kdg_are_equal(fd, 0, longer, 0, info.st_size) ? KEDGE_OK : kdg_keep_rest(name, fd, 0, how, text);
 }
 
-/* See internal/launch/scriptfiles.go. */
+/* See internal/run/scriptfiles.go. */
 static bool is_scripts(const char *real) {
   const char *listed = kdg_env("KEDGE_SCRIPT_FILES");
   char hash[17];

@@ -2,7 +2,7 @@
  *
  * That rank has only the public name, on whatever machine it runs. So the launch's file moves to RUN.live, and the name becomes a link that leads
  * there only from this process. Other readers lose the name too, so this is done only while `kedge run` fears such a rank. */
-#include "berth.h"
+#include "run_file.h"
 
 #define SHIELD_PREFIX "/proc/self/task/"
 
@@ -16,8 +16,8 @@ static int open_at_random(const char *path) {
 
 /* The link comes by way of the run's own directory, so that a stale rank cannot make one. The descriptor is never closed,
  * since the program may write until it exits, even if the link cannot be removed. */
-int kdg_shield_feed(struct berth *b, char *text) {
-  char target[64], staged[BERTH_PATH_BYTES];
+int kdg_shield_feed(struct run_file *b, char *text) {
+  char target[64], staged[RUN_FILE_PATH_BYTES];
   kdg_close(&(int){open(b->place, O_RDONLY | O_CREAT | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0666)});
   if (link(b->place, b->hidden)) return kdg_output_error(text, "hide", b->name);
   b->shield = open_at_random(b->hidden);
@@ -29,8 +29,8 @@ int kdg_shield_feed(struct berth *b, char *text) {
 }
 
 /* A link whose run has gone leads to no rows. */
-int kdg_unshield_feed(const struct berth *b, char *text) {
-  char target[64] = "", run[RUN_DIGITS + 1], hidden[BERTH_PATH_BYTES];
+int kdg_unshield_feed(const struct run_file *b, char *text) {
+  char target[64] = "", run[RUN_DIGITS + 1], hidden[RUN_FILE_PATH_BYTES];
   bool found;
   if (!kdg_look_surely(b->place, &found, &(struct stat){0})) return kdg_output_error(text, "look for", b->name);
   if (!found || readlink(b->place, target, sizeof target - 1) < 0 || !kdg_is_shield_text(target)) return KEDGE_OK;

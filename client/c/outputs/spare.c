@@ -3,13 +3,13 @@
  * Any start of the program may empty the output's name before it calls Kedge, or write over the run's file as it opens that.
  * So each run keeps a spare, and leaves it as NAME.kedge-spare for as long as the job's newest checkpoint has the output.
  * It is for its owner alone, so that no change of the output's rights has to reach it. */
-#include "berth.h"
+#include "run_file.h"
 #include "../base/ulimits.h"
 
-const char *kdg_name_left_spare(const struct berth *b, char path[BERTH_PATH_BYTES]) { return kdg_name_beside(b, "spare", path); }
+const char *kdg_name_left_spare(const struct run_file *b, char path[RUN_FILE_PATH_BYTES]) { return kdg_name_beside(b, "spare", path); }
 
-int kdg_renew_spare(struct berth *b, char *text) {
-  char next[BERTH_PATH_BYTES], spare[BERTH_PATH_BYTES];
+int kdg_renew_spare(struct run_file *b, char *text) {
+  char next[RUN_FILE_PATH_BYTES], spare[RUN_FILE_PATH_BYTES];
   struct stat info;
   int from = open(b->file, O_RDONLY | O_CLOEXEC), code = KEDGE_OK;
   unlink(kdg_run_entry(b, b->run, ".spare-new", next));
@@ -23,8 +23,8 @@ int kdg_renew_spare(struct berth *b, char *text) {
   return code;
 }
 
-static bool extend_spare(const struct berth *b, int64_t bytes, bool sync) {
-  char spare[BERTH_PATH_BYTES];
+static bool extend_spare(const struct run_file *b, int64_t bytes, bool sync) {
+  char spare[RUN_FILE_PATH_BYTES];
   struct stat info;
   kdg_run_entry(b, b->run, ".spare", spare);
   int from = open(b->file, O_RDONLY | O_CLOEXEC), to = from < 0 ? -1 : open(spare, O_WRONLY | O_CLOEXEC);
@@ -34,11 +34,11 @@ static bool extend_spare(const struct berth *b, int64_t bytes, bool sync) {
   return done;
 }
 
-bool kdg_update_spare(const struct berth *b, int64_t bytes) { return extend_spare(b, bytes, true); }
+bool kdg_update_spare(const struct run_file *b, int64_t bytes) { return extend_spare(b, bytes, true); }
 
 /* The program may be withdrawing an output whose syncs hang, so this makes none. */
-int kdg_leave_spare(const struct berth *b, char *text) {
-  char own[BERTH_PATH_BYTES], left[BERTH_PATH_BYTES];
+int kdg_leave_spare(const struct run_file *b, char *text) {
+  char own[RUN_FILE_PATH_BYTES], left[RUN_FILE_PATH_BYTES];
   struct stat info, file_info;
   int spare = -1, file = -1, code = kdg_open_output(kdg_run_entry(b, b->run, ".spare", own), &spare, &info, text);
   if (!code && spare >= 0) code = kdg_open_output(b->file, &file, &file_info, text);

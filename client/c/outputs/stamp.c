@@ -1,6 +1,6 @@
 /* Notes beside an output which store and epoch have it, so that another job, or an allocation which cannot reach the store, leaves it alone.
  * A run's link RUN.epoch has the numbers of struct stamp. So has an attribute of its file, which is all that remains once the run has closed. */
-#include "berth.h"
+#include "run_file.h"
 
 #include <dirent.h>
 #include <inttypes.h>
@@ -31,8 +31,8 @@ static int set_attribute(const char *file, const char *name, const char *text) {
   return chmod(file, info.st_mode & ~(mode_t)S_IWUSR) ? -1 : failed;
 }
 
-bool kdg_stamp_run(const struct berth *b) {
-  char path[BERTH_PATH_BYTES], text[STAMP_BYTES];
+bool kdg_stamp_run(const struct run_file *b) {
+  char path[RUN_FILE_PATH_BYTES], text[STAMP_BYTES];
   snprintf(text, sizeof text, THREE_NUMBERS, b->stamp.epoch, b->stamp.store, b->t.filled && b->t.mark.bytes != NO_OUTPUT ? b->t.begun_after : b->stamp.begun_after);
   if (symlink(text, kdg_run_entry(b, b->run, ".epoch", path)) && errno != EEXIST) return false;
   return !b->t.keeper || !set_attribute(b->file, EPOCH_ATTRIBUTE, text) || errno == ENOTSUP || errno == ENOENT; /* a later step tells of an eviction */
@@ -68,7 +68,7 @@ static void add_claim(struct claims *c, uint64_t store, const char *text) {
   c->latest = kdg_max(c->latest, other ? ANY_EPOCH : s.epoch), c->others |= other, c->own |= !other;
 }
 
-static void add_claims_of_runs(const struct berth *b, uint64_t store, struct claims *c) {
+static void add_claims_of_runs(const struct run_file *b, uint64_t store, struct claims *c) {
   DIR *home = opendir(b->home);
   if (!home && errno != ENOENT) c->latest = ANY_EPOCH;
   for (const struct dirent *e; home && (e = readdir(home));) {
@@ -81,7 +81,7 @@ static void add_claims_of_runs(const struct berth *b, uint64_t store, struct cla
 }
 
 /* While a version is aside, the name may have a file of the program's own. A file with no stamp may be a copy of anyone's. */
-static void add_claim_of_finished_file(const struct berth *b, uint64_t store, struct claims *c) {
+static void add_claim_of_finished_file(const struct run_file *b, uint64_t store, struct claims *c) {
   char text[STAMP_BYTES] = "";
   struct stat info;
   bool found;
@@ -93,7 +93,7 @@ static void add_claim_of_finished_file(const struct berth *b, uint64_t store, st
 }
 
 /* The runs come first, since one may close meanwhile. */
-struct claims kdg_read_claims(const struct berth *b, uint64_t store) {
+struct claims kdg_read_claims(const struct run_file *b, uint64_t store) {
   struct claims c = {0};
   add_claims_of_runs(b, store, &c);
   add_claim_of_finished_file(b, store, &c);
@@ -101,15 +101,15 @@ struct claims kdg_read_claims(const struct berth *b, uint64_t store) {
 }
 
 /* Without attributes, the link RUN.turn stays beside the output instead. */
-bool kdg_stamp_turn(const struct berth *b, struct stint now) {
-  char path[BERTH_PATH_BYTES], text[STAMP_BYTES];
+bool kdg_stamp_turn(const struct run_file *b, struct stint now) {
+  char path[RUN_FILE_PATH_BYTES], text[STAMP_BYTES];
   snprintf(text, sizeof text, THREE_NUMBERS, now.course, now.calls, now.rank);
   if (!set_attribute(b->file, TURN_ATTRIBUTE, text) || errno == ENOENT) return true;
   return errno == ENOTSUP && (unlink(kdg_run_entry(b, b->run, ".turn", path)), !symlink(text, path) || errno == EEXIST);
 }
 
-struct stint kdg_last_turn(const struct berth *b) {
-  char path[BERTH_PATH_BYTES], text[STAMP_BYTES] = "";
+struct stint kdg_last_turn(const struct run_file *b) {
+  char path[RUN_FILE_PATH_BYTES], text[STAMP_BYTES] = "";
   struct stint last = {0};
   bool found = false;
   bool stamped = getxattr(b->place, TURN_ATTRIBUTE, text, sizeof text - 1) >= 0;
@@ -118,7 +118,7 @@ struct stint kdg_last_turn(const struct berth *b) {
   return last;
 }
 
-bool kdg_stamp_shared(const struct berth *b) { return !set_attribute(b->file, SHARED_ATTRIBUTE, "1") || errno == ENOTSUP || errno == ENOENT; }
+bool kdg_stamp_shared(const struct run_file *b) { return !set_attribute(b->file, SHARED_ATTRIBUTE, "1") || errno == ENOTSUP || errno == ENOENT; }
 
 bool kdg_is_unshared(int fd) { return fgetxattr(fd, SHARED_ATTRIBUTE, NULL, 0) < 0 && errno == ENODATA; }
 

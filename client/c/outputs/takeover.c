@@ -4,7 +4,7 @@
  * which proves that all those runs are older. It removes their links and their files, and renames its own link into place.
  * A rank that is frozen at any point finds its own links gone, and has no later run on its list. No step rests on a look-up that a
  * client's cache could answer: each is a change that the server makes or refuses. */
-#include "berth.h"
+#include "run_file.h"
 #include "../base/ulimits.h"
 
 #include <dirent.h>
@@ -12,8 +12,8 @@
 static bool link_to(const char *target, const char *path) { return !symlink(target, path) || errno == EEXIST; }
 
 /* A run that reuses an ID finds its predecessor's link. */
-static bool elect_keeper(struct berth *b) {
-  char path[BERTH_PATH_BYTES], own[16], holder[16] = "";
+static bool elect_keeper(struct run_file *b) {
+  char path[RUN_FILE_PATH_BYTES], own[16], holder[16] = "";
   snprintf(own, sizeof own, "%d", b->rank);
   if (!symlink(own, kdg_run_entry(b, b->run, ".keeper", path))) return b->t.keeper = true;
   if (errno != EEXIST) return false;
@@ -22,7 +22,7 @@ static bool elect_keeper(struct berth *b) {
 }
 
 /* A run with only a directory and ranks may be a later one, which has yet to reach the leader. Sets *fresh if the listing has our own link. */
-static bool list_staged_runs(struct berth *b, bool *fresh) {
+static bool list_staged_runs(struct run_file *b, bool *fresh) {
   DIR *home = opendir(b->home);
   bool whole = home;
   for (const struct dirent *e; whole && (errno = 0, e = readdir(home));) {
@@ -38,8 +38,8 @@ static bool list_staged_runs(struct berth *b, bool *fresh) {
   return errno = error, whole && !error;
 }
 
-static bool stage_links(struct berth *b) {
-  char path[BERTH_PATH_BYTES];
+static bool stage_links(struct run_file *b) {
+  char path[RUN_FILE_PATH_BYTES];
   bool fresh = false;
   if (!link_to(kdg_link_text(b), kdg_run_entry(b, b->run, ".link1", path)) || !link_to(kdg_link_text(b), kdg_run_entry(b, b->run, ".link2", path))) return false;
   for (int64_t deadline = kdg_after(CACHE_PATIENCE); kdg_now() < deadline; usleep(100000)) {
@@ -49,13 +49,13 @@ static bool stage_links(struct berth *b) {
   return errno = ESTALE, false;
 }
 
-static bool leads_to_held_file(const struct berth *b, const char *name) {
+static bool leads_to_held_file(const struct run_file *b, const char *name) {
   char real[PATH_MAX];
   return realpath(name, real) && strcmp(real, b->file) && kdg_is_open_in_job(real);
 }
 
 /* What was written through such a descriptor would be lost. */
-int kdg_check_not_held(const struct berth *b, char *text) {
+int kdg_check_not_held(const struct run_file *b, char *text) {
   if (!leads_to_held_file(b, b->place) && !leads_to_held_file(b, b->aside) && !kdg_is_finished_file_held(b)) return KEDGE_OK;
   return kdg_say(text, KEDGE_EINVAL, "the program or its script has opened the output \"%s\" by that name, so what it writes would be lost; %s. "
                  "A script must open the file anew for each line", b->name,
@@ -63,8 +63,8 @@ int kdg_check_not_held(const struct berth *b, char *text) {
 }
 
 /* The spare serves where there are no attributes. It may have outlived its file. */
-static bool is_earlier_runs_file(const struct berth *b) {
-  char path[BERTH_PATH_BYTES];
+static bool is_earlier_runs_file(const struct run_file *b) {
+  char path[RUN_FILE_PATH_BYTES];
   struct stat info;
   int spare = open(kdg_name_left_spare(b, path), O_RDONLY | O_CLOEXEC | O_NONBLOCK), file = open(b->place, O_RDONLY | O_CLOEXEC);
   bool same = kdg_has_stamp(file) || (spare >= 0 && !fstat(spare, &info) && kdg_are_equal(spare, 0, file, 0, info.st_size));
@@ -74,7 +74,7 @@ static bool is_earlier_runs_file(const struct berth *b) {
 }
 
 /* A script that holds the output has made a file at its name, on whatever machine it runs. */
-int kdg_check_no_stranger(const struct berth *b, char *text) {
+int kdg_check_no_stranger(const struct run_file *b, char *text) {
   struct stat info;
   bool found;
   if (!b->unvetted || b->t.filled) return KEDGE_OK;
@@ -85,13 +85,13 @@ int kdg_check_no_stranger(const struct berth *b, char *text) {
                  "or start the job with `kedge run`. A script must open the file anew for each line", b->name);
 }
 
-static bool is_vacant(const struct berth *b) {
+static bool is_vacant(const struct run_file *b) {
   struct stat info;
   bool found;
   return !b->t.earlier.count && kdg_look_surely(b->aside, &found, &info) && !found && (b->fed || (kdg_look_surely(b->place, &found, &info) && !found));
 }
 
-int kdg_stage_berth(struct berth *b, char *text) {
+int kdg_stage_run_file(struct run_file *b, char *text) {
   if (!b->fed && !b->left && kdg_check_not_held(b, text)) return KEDGE_EINVAL;
   if (!elect_keeper(b) || (!b->t.settled && !kdg_stamp_run(b)) || (b->t.keeper && !b->t.settled && !stage_links(b)))
     return kdg_say(text, KEDGE_ESYSTEM, "cannot make a link for the output \"%s\": %s; an output needs a file system with room, and with symbolic links", b->name, kdg_strerror(errno));
@@ -103,46 +103,46 @@ int kdg_stage_berth(struct berth *b, char *text) {
   return KEDGE_OK;
 }
 
-static bool remove_earlier_run(const struct berth *b, const char *run) {
-  char turn[BERTH_PATH_BYTES];
+static bool remove_earlier_run(const struct run_file *b, const char *run) {
+  char turn[RUN_FILE_PATH_BYTES];
   return kdg_remove_run(b, run) && (!remove(kdg_run_entry(b, run, ".turn", turn)) || errno == ENOENT);
 }
 
-static bool for_earlier_runs(const struct berth *b, bool (*action)(const struct berth *, const char *)) {
+static bool for_earlier_runs(const struct run_file *b, bool (*action)(const struct run_file *, const char *)) {
   for (size_t i = 0; i < b->t.earlier.count; i++)
     if (!action(b, b->t.earlier.at[i].name)) return false;
   return true;
 }
 
 /* Nobody else can open the run's file until it has its rights. A new file of --output gets those with its first rows. */
-static bool open_run_directory(const struct berth *b) {
-  char directory[BERTH_PATH_BYTES];
+static bool open_run_directory(const struct run_file *b) {
+  char directory[RUN_FILE_PATH_BYTES];
   struct stat home;
   if (stat(b->home, &home)) return false;
   if (!b->fed || b->feed.base || b->t.has_rights || !chmod(b->file, AWAITS_RIGHTS)) chmod(kdg_run_entry(b, b->run, "", directory), home.st_mode & 07755);
   return true;
 }
 
-static bool publish_link(const struct berth *b, const char *ending) {
-  char path[BERTH_PATH_BYTES];
+static bool publish_link(const struct run_file *b, const char *ending) {
+  char path[RUN_FILE_PATH_BYTES];
   return kdg_rename_surely(kdg_run_entry(b, b->run, ending, path), b->fed ? b->aside : b->place);
 }
 
 /* By way of the run's own directory, so that a stale rank cannot. */
-static bool remove_neighbour(const struct berth *b, const char *neighbour) {
-  char path[BERTH_PATH_BYTES];
+static bool remove_neighbour(const struct run_file *b, const char *neighbour) {
+  char path[RUN_FILE_PATH_BYTES];
   if (!rename(neighbour, kdg_run_entry(b, b->run, ".ranks/aside", path))) return !remove(path);
   return (errno == EACCES && !rmdir(neighbour)) || errno == ENOENT; /* only root can move the directory of kdg_look_surely */
 }
 
-static bool remove_neighbours(const struct berth *b) {
-  char path[BERTH_PATH_BYTES];
+static bool remove_neighbours(const struct run_file *b) {
+  char path[RUN_FILE_PATH_BYTES];
   return (b->fed || remove_neighbour(b, b->aside)) && remove_neighbour(b, kdg_name_left_spare(b, path)) && remove_neighbour(b, kdg_name_beside(b, "anew", path));
 }
 
 /* The earlier files stay until a crash can no longer take the name back to them. One of their ranks
  * may be closing just then, and rename its file over the first link. The second comes when none can. */
-static int replace_earlier_runs(struct berth *b, char *text) {
+static int replace_earlier_runs(struct run_file *b, char *text) {
   if (!for_earlier_runs(b, kdg_disarm_run) || !kdg_sync_directory(b->file)) return kdg_output_error(text, "take over", b->name);
   int code = kdg_keep_versions(b, text);
   if (!code && b->fed) code = kdg_note_feed(b, text);
@@ -155,7 +155,7 @@ static int replace_earlier_runs(struct berth *b, char *text) {
   return done ? KEDGE_OK : kdg_output_error(text, "take over", b->name);
 }
 
-int kdg_take_over(struct berth *b, char *text) {
+int kdg_take_over(struct run_file *b, char *text) {
   b->t.live = true;
   int code = b->t.keeper && !b->t.settled ? replace_earlier_runs(b, text) : KEDGE_OK;
   if (code) b->t.staged_at = 0;

@@ -2,12 +2,12 @@
  *
  * A restore tries each against the mark, and fails if none has it. A missing file proves nothing, so the output begins anew only if the user
  * has made NAME.kedge-anew. No version loses its name until the run's file or a cut has all its bytes. */
-#include "berth.h"
+#include "run_file.h"
 
 enum version_kind { NO_MORE_VERSIONS, RUNS_FILE, SPARE_FILE, NAMED_FILE };
 
 /* The output's own name comes last, and the left spare after the runs', since a run that is closing moves its files there. */
-static enum version_kind name_version(const struct berth *b, size_t index, char buffer[BERTH_PATH_BYTES], const char **path) {
+static enum version_kind name_version(const struct run_file *b, size_t index, char buffer[RUN_FILE_PATH_BYTES], const char **path) {
   size_t runs = b->t.earlier.count;
   if (index < runs) return *path = kdg_run_file(b, b->t.earlier.at[index].name, buffer), RUNS_FILE;
   if (index < 2 * runs) return *path = kdg_run_entry(b, b->t.earlier.at[index - runs].name, ".spare", buffer), SPARE_FILE;
@@ -44,8 +44,8 @@ struct twins {
 };
 
 /* A program that starts may have put a file of its own at the output's name. A run that was closing may have left its spare, and not yet its file. */
-static int open_twins(const struct berth *b, bool with_spare, struct twins *t, char *text) {
-  char run[RUN_DIGITS + 1], path[BERTH_PATH_BYTES];
+static int open_twins(const struct run_file *b, bool with_spare, struct twins *t, char *text) {
+  char run[RUN_DIGITS + 1], path[RUN_FILE_PATH_BYTES];
   const char *name = b->aside;
   *t = (struct twins){.named.fd = -1, .spare.fd = -1, .latest = &t->named};
   int code = open_surely(name, &t->named, text);
@@ -60,7 +60,7 @@ static int open_twins(const struct berth *b, bool with_spare, struct twins *t, c
 static void close_twins(struct twins *t) { kdg_close(&t->named.fd), kdg_close(&t->spare.fd); }
 
 /* A file that has been emptied keeps its stamp and its rights. One that has been made anew says nothing of who may read the saved rows. */
-static bool follow_rights(struct berth *b, const struct twins *t, const struct version *source, int own) {
+static bool follow_rights(struct run_file *b, const struct twins *t, const struct version *source, int own) {
   if (t->named.fd >= 0 && kdg_has_stamp(t->named.fd)) source = &t->named;
   bool owned = source->fd >= 0 && kdg_is_own(&source->info, b->place);
   b->t.has_rights = owned && t->named.fd >= 0;
@@ -68,7 +68,7 @@ static bool follow_rights(struct berth *b, const struct twins *t, const struct v
 }
 
 /* What the program wrote before the restore has no place in the output. */
-static int copy_version(struct berth *b, const struct twins *t, const struct version *v, int own, char *text) {
+static int copy_version(struct run_file *b, const struct twins *t, const struct version *v, int own, char *text) {
   int code = kdg_keep_unless_begins(b->name, own, v->fd, 0, text);
   if (code) return code;
   if (ftruncate(own, 0) || !follow_rights(b, t, v, own)) return kdg_output_error(text, "cut back", b->name);
@@ -78,8 +78,8 @@ static int copy_version(struct berth *b, const struct twins *t, const struct ver
 }
 
 /* Returns whether one had the mark. A version that cannot be read may have it, so that sets *failure. */
-static bool copy_from_any(struct berth *b, const struct twins *t, bool with_spares, int own, int *failure, char *text) {
-  char buffer[BERTH_PATH_BYTES], why[KEDGE_ERROR_BYTES];
+static bool copy_from_any(struct run_file *b, const struct twins *t, bool with_spares, int own, int *failure, char *text) {
+  char buffer[RUN_FILE_PATH_BYTES], why[KEDGE_ERROR_BYTES];
   const char *path;
   enum version_kind kind;
   for (size_t i = 0; (kind = name_version(b, i, buffer, &path)); i++) {
@@ -93,15 +93,15 @@ static bool copy_from_any(struct berth *b, const struct twins *t, bool with_spar
   return false;
 }
 
-static int refuse_versions(const struct berth *b, const struct twins *t, char *text) {
-  char anew[BERTH_PATH_BYTES];
+static int refuse_versions(const struct run_file *b, const struct twins *t, char *text) {
+  char anew[RUN_FILE_PATH_BYTES];
   if (kdg_mark_file(b->name, t->named.fd, WHOLE_OUTPUT, &(struct mark){0}, text) == KEDGE_EINVAL) return KEDGE_EMISMATCH;
   return kdg_say(text, KEDGE_EMISMATCH, "the output \"%s\" %s the %lld bytes that it had at the checkpoint; put it back%s, or to begin a new one, make the file %s", b->name,
                  t->named.fd < 0 ? "is missing here, with" : "does not begin with", (long long)b->t.mark.bytes,
                  b->t.mark.sum ? "" : " and delete the .kedge-cuts file beside it", kdg_name_beside(b, "anew", anew));
 }
 
-static int copy_marked_rows(struct berth *b, const struct twins *t, bool anew, int own, char *text) {
+static int copy_marked_rows(struct run_file *b, const struct twins *t, bool anew, int own, char *text) {
   struct stamp stamp;
   kdg_read_stamp(t->named.fd, &stamp);
   b->t.copied = true, b->t.begun_after = stamp.begun_after;
@@ -113,7 +113,7 @@ static int copy_marked_rows(struct berth *b, const struct twins *t, bool anew, i
 }
 
 /* For a run that restores again. Its spare is about to be replaced. */
-static int rewind_in_place(struct berth *b, const struct twins *t, char *text) {
+static int rewind_in_place(struct run_file *b, const struct twins *t, char *text) {
   bool parted = t->spare.fd >= 0 && !is_start_of(&t->spare, t->named.fd);
   int code = kdg_rewind_file(b->name, b->file, b->t.mark, text);
   if (code == KEDGE_EMISMATCH && parted) code = copy_version(b, t, &t->spare, t->named.fd, text);
@@ -121,8 +121,8 @@ static int rewind_in_place(struct berth *b, const struct twins *t, char *text) {
 }
 
 /* The run's own files have saved rows if it has taken the output over, in this process or an earlier one. */
-int kdg_fill_from_versions(struct berth *b, char *text) {
-  char path[BERTH_PATH_BYTES];
+int kdg_fill_from_versions(struct run_file *b, char *text) {
+  char path[RUN_FILE_PATH_BYTES];
   struct twins own = {.named.fd = open(b->file, O_RDWR | O_CREAT | O_CLOEXEC, 0600), .spare.fd = -1}, others = {.named.fd = -1, .spare.fd = -1};
   bool anew = false;
   int code = own.named.fd < 0 || fstat(own.named.fd, &own.named.info) ? kdg_output_error(text, "open this run's file for", b->name) : KEDGE_OK;
@@ -150,7 +150,7 @@ static bool add_inode(struct clearance *c, ino_t inode, bool *known) {
 }
 
 /* `covered` says that a version which has been kept begins with it. */
-static int keep_version(const struct berth *b, struct clearance *c, const struct version *v, bool covered, char *text) {
+static int keep_version(const struct run_file *b, struct clearance *c, const struct version *v, bool covered, char *text) {
   bool known = true;
   if (v->fd >= 0 && !add_inode(c, v->info.st_ino, &known)) return kdg_output_error(text, "cut back", b->name);
   if (known || covered) return KEDGE_OK;
@@ -158,8 +158,8 @@ static int keep_version(const struct berth *b, struct clearance *c, const struct
   return kdg_keep_unless_begins(b->name, v->fd, c->own, KEEP_ITSELF, text);
 }
 
-static int keep_other_versions(const struct berth *b, struct clearance *c, char *text) {
-  char buffer[BERTH_PATH_BYTES];
+static int keep_other_versions(const struct run_file *b, struct clearance *c, char *text) {
+  char buffer[RUN_FILE_PATH_BYTES];
   const char *path;
   enum version_kind kind;
   int code = KEDGE_OK;
@@ -173,7 +173,7 @@ static int keep_other_versions(const struct berth *b, struct clearance *c, char 
   return code;
 }
 
-int kdg_keep_versions(struct berth *b, char *text) {
+int kdg_keep_versions(struct run_file *b, char *text) {
   struct twins t;
   struct version own = {.fd = -1};
   int code = open_twins(b, !b->t.away, &t, text);

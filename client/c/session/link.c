@@ -128,7 +128,7 @@ static int await_welcome(kedge_t *k, int64_t deadline) {
 int kdg_connect(kedge_t *k, int64_t patience, int64_t deadline) {
   if (k->session->link >= 0 && kdg_is_cut_off(k)) disconnect(k);
   int code = KEDGE_OK;
-  if (k->session->link < 0) kdg_post_witness(k);
+  if (k->session->link < 0) kdg_post_sigwatch(k);
   if (k->session->link < 0 && !(code = kdg_reach(k, patience))) code = greet(k);
   if (!code && k->session->hello_id) {
     code = await_welcome(k, deadline);

@@ -44,8 +44,8 @@ bool kdg_is_cut_off(const kedge_t *k);
 void kdg_note_loss(kedge_t *k);
 void kdg_note_saved(kedge_t *k);
 
-/* witness.c */
-void kdg_post_witness(const kedge_t *k);
+/* sigwatch.c */
+void kdg_post_sigwatch(const kedge_t *k);
 bool kdg_step_was_signalled(void);
 
 #pragma GCC visibility pop

@@ -33,7 +33,7 @@ func (c History) unbrought() []uint64 {
 
 // Usable reports whether a restore or a rollback could take k, given its copies. One that was passed over counts for as long as it is kept.
 func (c History) Usable(k *pb.Checkpoint) bool {
-	return k.Saved() && !k.Lost() && !k.Thinned()
+	return k.Saved() && !k.Lost() && !k.SingleCopy()
 }
 
 // OnNodesOnly returns the saved checkpoints that the store lacks, with those of which only the last hand-over has told.

@@ -103,7 +103,7 @@ func Keeping(saved int, durable retention.Rule) *pb.Entry {
 func (c Policy) Retained(limits Limits, whole Whole) Retention {
 	limits.Saved, limits.Durable.Last = max(1, limits.Saved), max(1, limits.Durable.Last)
 	r := Retention{Local: map[uint64]bool{}, limits: limits, reasons: make([]reasons, 0, len(c.Checkpoints))}
-	counts := func(k *pb.Checkpoint) bool { return alive(k) && whole(k) && !k.Thinned() }
+	counts := func(k *pb.Checkpoint) bool { return alive(k) && whole(k) && !k.SingleCopy() }
 	r.firsts = c.namedBy(limits.Durable, whole)
 	owed, saved, durable := c.owedBy(limits.Durable, whole), 0, 0
 	calm, roundEnds := c.calm(), c.roundEnds(limits.Durable, whole)

@@ -95,7 +95,7 @@ func (c Policy) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
 		if term.Steps == 0 {
 			continue
 		}
-		for _, id := range c.firsts(term, func(k *pb.Checkpoint) bool { return k.Saved() && !k.Lost() && !k.Thinned() && !abandoned(k) }, whole, abandoned) {
+		for _, id := range c.firsts(term, func(k *pb.Checkpoint) bool { return k.Saved() && !k.Lost() && !k.SingleCopy() && !abandoned(k) }, whole, abandoned) {
 			if !c.cat().Find(id).InStore() {
 				ids = append(ids, id)
 			}

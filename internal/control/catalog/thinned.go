@@ -12,7 +12,7 @@ import (
 // Thinning returns the entry that thins the checkpoint in the drain, or nil unless the drain alone keeps it.
 func (c Policy) Thinning(r Retention) *pb.Entry {
 	k := c.cat().Find(c.Drain.Id)
-	if k == nil || k.Stage != pb.Checkpoint_SAVED || k.Thinned() || k.ViaStore() || k == c.cat().RollbackSource() ||
+	if k == nil || k.Stage != pb.Checkpoint_SAVED || k.SingleCopy() || k.ViaStore() || k == c.cat().RollbackSource() ||
 		!slices.Contains(r.reasons, reasons{id: k.Record.Id, draining: true}) {
 		return nil
 	}
@@ -28,7 +28,7 @@ func (c Policy) Thinning(r Retention) *pb.Entry {
 // Unthinning returns the entry that takes back a thinned checkpoint, if a restore has fallen back to one or Kedge has pinned it. It is then repaired like any other.
 func (c Policy) Unthinning() *pb.Entry {
 	for _, k := range c.Checkpoints {
-		if id := k.Record.Id; k.Thinned() && (c.cat().Pinned(id) || id == c.Run.GetChosen()) {
+		if id := k.Record.Id; k.SingleCopy() && (c.cat().Pinned(id) || id == c.Run.GetChosen()) {
 			return Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Unthin{Unthin: id}})
 		}
 	}
@@ -43,7 +43,7 @@ func (c Policy) Lasting(r Retention) (lasting []*pb.Checkpoint) {
 		if why.lastSaved && k.Saved() {
 			saved++
 		}
-		if k.Saved() && r.Local[why.id] && !Secure(k) && !k.Thinned() && (why.pinned || why.owed || why.lastSaved && saved < r.limits.Saved && alive(k)) {
+		if k.Saved() && r.Local[why.id] && !Secure(k) && !k.SingleCopy() && (why.pinned || why.owed || why.lastSaved && saved < r.limits.Saved && alive(k)) {
 			lasting = append(lasting, k)
 		}
 	}

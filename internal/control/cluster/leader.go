@@ -11,13 +11,13 @@ import (
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator"
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/quorum"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/store/creds"
 )
 
 // Nodes are streaming in while so many join between two looks.

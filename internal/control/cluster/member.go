@@ -12,11 +12,11 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/store/creds"
 )
 
 // member is one agent's part in the cluster.

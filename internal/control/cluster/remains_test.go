@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
 )
 
 // startLeader runs a cluster of one, and returns once it leads.

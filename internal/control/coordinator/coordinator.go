@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/attempts"
 	"halyard.example/kedge/internal/control/coordinator/collect"
 	"halyard.example/kedge/internal/control/coordinator/commands"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/handover"
@@ -28,7 +29,6 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/control/coordinator/timekeeper"
 	"halyard.example/kedge/internal/control/coordinator/triage"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/control/fitness"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
@@ -67,7 +67,7 @@ type Coordinator struct {
 	fleet     *fleet.Fleet
 	roles     *roles.Roles
 	copies    *copies.Copies
-	witness   *witness.Witness
+	confirmer *confirm.Confirmer
 	runs      *runs.Runs
 	tasks     *tasks.Tasks
 	inspector *inspect.Inspector
@@ -77,7 +77,7 @@ type Coordinator struct {
 	restores  *restores.Restores
 	collector *collect.Collector
 	repairer  *repair.Repairer
-	keeper    *timekeeper.Keeper
+	clock     *timekeeper.Clock
 	handover  *handover.Handover
 	storeLog  *storelog.Writer
 	sender    *orders.Sender
@@ -98,22 +98,22 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.fleet = fleet.New(c.term)
 	c.roles = roles.New(c.term, c.fleet)
 	c.copies = copies.New(c.term, c.fleet, c.roles)
-	c.witness = witness.New(c.term, c.fleet, c.roles, c.copies)
-	c.runs = runs.New(c.term, c.fleet, c.copies, c.witness)
-	c.tasks = tasks.New(c.term, c.fleet, c.copies, c.witness)
+	c.confirmer = confirm.New(c.term, c.fleet, c.roles, c.copies)
+	c.runs = runs.New(c.term, c.fleet, c.copies, c.confirmer)
+	c.tasks = tasks.New(c.term, c.fleet, c.copies, c.confirmer)
 	c.inspector = inspect.New(c.term, c.fleet, c.copies, c.tasks)
-	c.work = storework.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.tasks, c.inspector)
-	c.attempts = attempts.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work)
+	c.work = storework.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.tasks, c.inspector)
+	c.attempts = attempts.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.work)
 	c.triage = triage.New(c.term, c.fleet, c.roles, c.attempts)
-	c.restores = restores.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector, c.attempts)
-	c.collector = collect.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores)
+	c.restores = restores.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.inspector, c.attempts)
+	c.collector = collect.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.work, c.attempts, c.restores)
 	c.repairer = repair.New(c.term, c.fleet, c.roles, c.copies, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector)
-	c.keeper = timekeeper.New(c.term, c.fleet, c.runs, c.restores)
-	c.handover = handover.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.work, c.attempts, c.collector)
-	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.witness, c.runs, c.copies, c.work, c.collector, c.keeper)
-	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.tasks, c.attempts, c.restores, c.collector)
-	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.witness, c.runs, c.work, c.attempts, c.restores, c.collector, c.keeper, c.storeLog)
-	c.desk = commands.New(c.term, c.fleet, c.copies, c.witness, c.runs, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector, c.handover, c.reporter)
+	c.clock = timekeeper.New(c.term, c.fleet, c.runs, c.restores)
+	c.handover = handover.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.work, c.attempts, c.collector)
+	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.confirmer, c.runs, c.copies, c.work, c.collector, c.clock)
+	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.tasks, c.attempts, c.restores, c.collector)
+	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.work, c.attempts, c.restores, c.collector, c.clock, c.storeLog)
+	c.desk = commands.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector, c.handover, c.reporter)
 	return c
 }
 
@@ -132,19 +132,19 @@ func (c *Coordinator) Step(now time.Time) Output {
 	if c.cat.Active {
 		c.serve()
 	}
-	if c.keeper.Step() {
+	if c.clock.Step() {
 		c.storeLog.RenewNow()
 	}
 	out := Output{Answers: c.desk.Step(), Fenced: c.fenced}
-	c.witness.StepConfirm()
-	c.witness.StepUnlogged()
+	c.confirmer.StepConfirm()
+	c.confirmer.StepUnlogged()
 	c.storeLog.Step()
 	out.Downs = c.sender.Send()
 	for _, farewell := range c.handover.Released() {
 		out.Downs = append(out.Downs, orders.Down(farewell))
 	}
 	out.Entries, out.Jobs, out.Again = c.term.Flush()
-	out.Awaited = c.witness.Unconfirmed() || c.witness.AwaitsRecords() || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && !k.ViaStore() })
+	out.Awaited = c.confirmer.Unconfirmed() || c.confirmer.AwaitsRecords() || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() && !k.ViaStore() })
 	out.Soon, out.News, out.Heir = out.Awaited || c.restless(), c.news(), c.heir()
 	out.Refuge = c.refuge()
 	out.Calm = !out.Soon && len(c.attempts.Open()) == 0 && !c.restores.UnderWay()
@@ -154,19 +154,19 @@ func (c *Coordinator) Step(now time.Time) Output {
 
 // serve is the part of a step that needs an active epoch.
 func (c *Coordinator) serve() {
-	c.witness.StepAnnouncements() // before the events of later calls
+	c.confirmer.StepAnnouncements() // before the events of later calls
 	c.fleet.Recall()
 	c.work.AdoptHalfDrained()
 	c.copies.TakeDamage()
 	c.tasks.Step()
 	c.tasks.GrantStore(c.beaten, c.restores.UnderWay)
-	c.witness.LearnNotices()
+	c.confirmer.LearnNotices()
 	c.attempts.AnnounceStored()
-	c.witness.StepRecords()
+	c.confirmer.StepRecords()
 	c.attempts.Step(c.collector)
 	c.attempts.StepSaves()
-	c.witness.WitnessNotices()
-	c.witness.StepAnnouncements()
+	c.confirmer.WitnessNotices()
+	c.confirmer.StepAnnouncements()
 	c.attempts.OwePins()
 	c.restores.Step(c.collector)
 	c.runs.StepVouch()
@@ -190,7 +190,7 @@ func (c *Coordinator) Size() int { return c.fleet.Size() }
 
 // Command starts an operator's request. Its answer comes in an Output.
 func (c *Coordinator) Command(id uint64, command *pb.Command) {
-	c.keeper.Hear(command.Launcher)
+	c.clock.Hear(command.Launcher)
 	c.desk.Take(id, command)
 }
 

@@ -124,11 +124,11 @@ func TestAJobCanBeHaltedAsItArrives(t *testing.T) {
 func TestAHandOverThatTheStoreHoldsUpIsNoTimeInTheQueue(t *testing.T) {
 	s := offered(t)
 	require.Empty(t, handOver(s).Error)
-	queued := s.c.keeper.Sheet().SpentMs[timesheet.Queue]
+	queued := s.c.clock.Sheet().SpentMs[timesheet.Queue]
 	arrive(s)
 	require.NotZero(t, s.c.cat.Drain.Id, "the drain goes on before the new launcher is heard")
 	supervise(s, &pb.Launcher{AgeMs: time.Hour.Milliseconds()}, time.Second)
-	require.LessOrEqual(t, s.c.keeper.Sheet().SpentMs[timesheet.Queue], queued)
+	require.LessOrEqual(t, s.c.clock.Sheet().SpentMs[timesheet.Queue], queued)
 }
 
 // halfDrained leaves a job that was halted on new nodes of one domain. The drain of its older checkpoint is going to stop at the manifest.

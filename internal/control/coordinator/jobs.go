@@ -21,7 +21,7 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 	case *storejob.Append:
 		c.storeLog.FinishAppend(err)
 	case *storejob.Check:
-		if c.witness.FinishCheck(job, err); err == nil {
+		if c.confirmer.FinishCheck(job, err); err == nil {
 			c.runs.FinishStoreVouch(job)
 		}
 	case *storejob.Renew:

@@ -95,7 +95,7 @@ func (c *Coordinator) heir() *pb.Voter {
 	}
 	hasRanks := func(name string) bool { return c.fleet.Named(name).Run(run.Id).GetConnected() > 0 }
 	self := c.fleet.Self()
-	busy := len(c.attempts.Open()) > 0 || c.desk.AnyRequest() || c.witness.Unconfirmed() || c.witness.FirstUnsavedSeq() <= run.SettledSeq || c.term.StoreError() != "" || run.Stop
+	busy := len(c.attempts.Open()) > 0 || c.desk.AnyRequest() || c.confirmer.Unconfirmed() || c.confirmer.FirstUnsavedSeq() <= run.SettledSeq || c.term.StoreError() != "" || run.Stop
 	if self == nil || !hasRanks(self.Name()) || busy || !c.VotersHeard() || c.term.Since(c.yielded) < timing.Yield {
 		return nil
 	}

@@ -59,7 +59,7 @@ func (c *Coordinator) Disconnect(session uint64, now time.Time) {
 func (c *Coordinator) SetVoters(voters []*pb.Voter) {
 	if c.roles.Seat(voters) {
 		c.storeLog.RenewNow()
-		c.keeper.Repeat()
+		c.clock.Repeat()
 	}
 }
 

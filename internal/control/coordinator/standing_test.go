@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	levels "halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
-	levels "halyard.example/kedge/internal/ops/health"
 )
 
 // saving leaves a run on the last of three nodes, with a checkpoint saved.

@@ -465,5 +465,5 @@ func TestAJobsFirstSaveWaitsForTheStoreLog(t *testing.T) {
 	s.pass(time.Minute)
 	require.True(t, s.c.cat.Checkpoints[0].Saved())
 	require.Empty(t, s.c.reporter.List())
-	require.EqualValues(t, 1, s.c.witness.FirstUnsavedSeq())
+	require.EqualValues(t, 1, s.c.confirmer.FirstUnsavedSeq())
 }

@@ -78,7 +78,7 @@ func TestAFailureCostsTheWorkSinceTheCallAndTheRelaunch(t *testing.T) {
 	s.pass(15 * time.Second)
 	resume(s)
 	requireSheet(s, 1, 2, seconds{timesheet.Work: 60, timesheet.Checkpoints: 3, timesheet.Redone: 38, timesheet.Relaunches: 20})
-	require.InDelta(t, 58_000, s.c.keeper.Sheet().LastFailures[0].LostMs, 2000)
+	require.InDelta(t, 58_000, s.c.clock.Sheet().LastFailures[0].LostMs, 2000)
 }
 
 func TestStartingOverCountsAsRedone(t *testing.T) {
@@ -123,7 +123,7 @@ func TestACheckpointProvesWorkOfWhichTheStoreNeverHeard(t *testing.T) {
 func TestACleanStopRedoesNothingAndTheQueueStandsApart(t *testing.T) {
 	s, run := working(t)
 	s.ask(&pb.Command{Verb: pb.Command_HALT})
-	worked := float64(s.c.keeper.Sheet().SpentMs[timesheet.Work]) / 1000
+	worked := float64(s.c.clock.Sheet().SpentMs[timesheet.Work]) / 1000
 	s.capture(run)()
 	s.pass(9 * time.Second)
 	run.Connected = 0
@@ -151,7 +151,7 @@ func TestTheLossGrowsWhileANodeIsAwayAndNothingIsRedoneIfItReturns(t *testing.T)
 	s.pass(time.Minute)
 	require.InDelta(t, 21_000, s.verdict().Runtime.LostMs, 1000)
 	require.Zero(t, s.verdict().Redone)
-	require.Equal(t, "c went down", s.c.keeper.Sheet().LastFailures[0].Detail)
+	require.Equal(t, "c went down", s.c.clock.Sheet().LastFailures[0].Detail)
 }
 
 func TestANewLeaderWhoseClockDiffersKeepsTheTime(t *testing.T) {

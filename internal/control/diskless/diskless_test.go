@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/node/need"
 )
 
 func TestTheTightestNodeDecidesHowAJobSaves(t *testing.T) {
@@ -18,8 +18,8 @@ func TestTheTightestNodeDecidesHowAJobSaves(t *testing.T) {
 	require.Empty(t, r.Note())
 
 	require.True(t, judge(90e9))
-	require.Equal(t, need.BetweenDrains, r.Mode())
-	edge := need.Job{State: 40e9, Keep: 1, Copies: 2, Diskless: true, Ratio: 2}.Least(need.EveryCall)
+	require.Equal(t, sizing.BetweenDrains, r.Mode())
+	edge := sizing.Job{State: 40e9, Keep: 1, Copies: 2, Diskless: true, Ratio: 2}.Least(sizing.EveryCall)
 	require.False(t, judge(edge), "a better mode needs some slack")
 	require.True(t, judge(106e9))
 	require.False(t, judge(edge))
@@ -29,7 +29,7 @@ func TestTheTightestNodeDecidesHowAJobSaves(t *testing.T) {
 	require.Regexp(t, "saves through the store.* in 1m0s.*node large", r.Note())
 	r.Measure(100, 50)
 	require.True(t, judge(106e9))
-	require.Equal(t, need.EveryCall, r.Mode())
+	require.Equal(t, sizing.EveryCall, r.Mode())
 }
 
 func TestOnlyANodeWithTooManyCopiesHandsItsDrainOver(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"halyard.example/kedge/internal/node/need"
+	"halyard.example/kedge/internal/base/sizing"
 )
 
 // Vacancy is the room that a node has for more copies.
@@ -15,7 +15,7 @@ type Vacancy[N any] struct {
 
 // Vacant returns what a node's room leaves beside the copies that it holds, and the snapshot of the largest node, whose ranks it may get.
 func Vacant(room, held, largest int64) int64 {
-	return room - held - need.Job{State: largest, Diskless: true}.Least(need.ThroughStore)
+	return room - held - sizing.Job{State: largest, Diskless: true}.Least(sizing.ThroughStore)
 }
 
 // Room is a node's cap, and what its ranks leave of that. Left is 0 if it is not known.

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/node/need"
 )
 
 const (
@@ -35,9 +35,9 @@ type Load struct {
 
 // forEveryCall is the --memory with which n skips no call. That is more than an even share's if its
 // state compresses worse than the job's, or if it takes more copies than it sends.
-func (n Node) forEveryCall(share need.Job) int64 {
+func (n Node) forEveryCall(share sizing.Job) int64 {
 	held := n.Own + n.Others
-	return max(share.Least(need.EveryCall), share.Aside()+max(n.State, n.Largest, held)+int64(share.Keep)*held+n.Drains)
+	return max(share.Least(sizing.EveryCall), share.Aside()+max(n.State, n.Largest, held)+int64(share.Keep)*held+n.Drains)
 }
 
 // Job is what all nodes share.
@@ -50,13 +50,13 @@ type Job struct {
 // Route is how a job saves. Its zero value saves every call in two domains.
 type Route struct {
 	ratio float64
-	mode  need.Mode
+	mode  sizing.Mode
 	note  string
 	drain string // its size and time, for people; empty if no node is diskless
 }
 
 // Mode is that of the node with the least room for its state.
-func (r *Route) Mode() need.Mode { return r.mode }
+func (r *Route) Mode() sizing.Mode { return r.mode }
 
 // Note tells the user why not every call is saved in two domains, and what that costs. It is empty if all are.
 func (r *Route) Note() string { return r.note }
@@ -66,7 +66,7 @@ func (r *Route) CrampedNote() string {
 	if r.drain == "" {
 		return ""
 	}
-	return r.cost(need.ThroughStore) + "; the other domains have no memory for all of the copies, so give the job's domains more equal numbers of nodes, or more memory"
+	return r.cost(sizing.ThroughStore) + "; the other domains have no memory for all of the copies, so give the job's domains more equal numbers of nodes, or more memory"
 }
 
 // Measure takes in that so many bytes of a checkpoint were packed into so many.
@@ -78,23 +78,23 @@ func (r *Route) Measure(raw, packed int64) {
 
 // Judge chooses the mode, and reports whether it has changed.
 func (r *Route) Judge(job Job, nodes []Node) (changed bool) {
-	share := func(n Node) need.Job {
-		return need.Job{State: n.State, Keep: job.Keep, Copies: job.Copies, Diskless: true, Ratio: cmp.Or(r.ratio, usualRatio)}
+	share := func(n Node) sizing.Job {
+		return sizing.Job{State: n.State, Keep: job.Keep, Copies: job.Copies, Diskless: true, Ratio: cmp.Or(r.ratio, usualRatio)}
 	}
-	mode, tightest, total := need.EveryCall, Node{}, int64(0)
+	mode, tightest, total := sizing.EveryCall, Node{}, int64(0)
 	for _, n := range nodes {
 		total += n.State
-		modeWith := func(room int64) need.Mode {
+		modeWith := func(room int64) sizing.Mode {
 			if room >= n.forEveryCall(share(n)) {
-				return need.EveryCall
+				return sizing.EveryCall
 			}
-			return max(need.BetweenDrains, share(n).Mode(room))
+			return max(sizing.BetweenDrains, share(n).Mode(room))
 		}
 		own := modeWith(n.Room)
 		if own < r.mode {
 			own = min(r.mode, modeWith(n.Room-n.Room/slackShare))
 		}
-		if own = min(own, need.ThroughStore); own > mode || own == mode && n.State > tightest.State {
+		if own = min(own, sizing.ThroughStore); own > mode || own == mode && n.State > tightest.State {
 			mode, tightest = own, n
 		}
 	}
@@ -102,7 +102,7 @@ func (r *Route) Judge(job Job, nodes []Node) (changed bool) {
 	if len(nodes) > 0 {
 		r.drain = describeDrain(job, float64(total)/max(1, cmp.Or(r.ratio, usualRatio)))
 	}
-	if mode != need.EveryCall {
+	if mode != sizing.EveryCall {
 		r.note = r.explain(share(tightest), tightest)
 	}
 	return changed
@@ -119,18 +119,18 @@ func describeDrain(job Job, packed float64) string {
 	return drain
 }
 
-func (r *Route) cost(mode need.Mode) string {
-	if mode == need.ThroughStore {
+func (r *Route) cost(mode sizing.Mode) string {
+	if mode == sizing.ThroughStore {
 		return fmt.Sprintf("this job saves through the store: each save takes a whole drain (%s), calls meanwhile are skipped, and a failure can lose an interval and two drains' time of work", r.drain)
 	}
 	return fmt.Sprintf("checkpoint calls are skipped while a drain (%s) outlasts the interval, so a failure can lose a drain's time of work", r.drain)
 }
 
-func (r *Route) explain(share need.Job, n Node) string {
+func (r *Route) explain(share sizing.Job, n Node) string {
 	how := fmt.Sprintf("as the state compresses %.2f times", max(1, r.ratio))
 	if r.ratio == 0 {
 		how = "if the state compresses to half"
-	} else if n.forEveryCall(share) > share.Least(need.EveryCall)+n.Room/slackShare {
+	} else if n.forEveryCall(share) > share.Least(sizing.EveryCall)+n.Room/slackShare {
 		how = fmt.Sprintf("as its state compresses to %v, and it holds %v for other nodes", units.Size(n.Own), units.Size(n.Others))
 	}
 	text := r.cost(r.mode) + fmt.Sprintf("; node %s has %v of memory for %v of state, and needs %v to save every call in two domains, %s",

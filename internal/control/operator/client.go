@@ -15,13 +15,13 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
 )
 
 // Voters is what their ports tell of the voters in a store's lease. That takes no key, and no leader.

@@ -48,7 +48,7 @@ func (p Packed) sealedAs(chunk Hash) bool { return p.sealed != nil && *p.sealed 
 func Pack(chunk, room []byte, see func(offset int, piece []byte)) (Sealed, error) {
 	var raw, stored xxh3.Hasher
 	seen := 0
-	data, id, err := codec.Pack(room, chunk, codec.Witness{
+	data, id, err := codec.Pack(room, chunk, codec.Observer{
 		Original: func(offset int, piece []byte) {
 			add(&raw, offset, piece)
 			end := offset + len(piece)

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// witnessed is Pack, and also returns the chunk as the witness saw it. It calls meddle after each piece of that.
+// witnessed is Pack, and also returns the chunk as the observer saw it. It calls meddle after each piece of that.
 func witnessed(t *testing.T, room, src []byte, meddle func(offset int)) (original, encoded []byte, id ID, err error) {
 	var seen []byte
-	encoded, id, err = Pack(room, src, Witness{
+	encoded, id, err = Pack(room, src, Observer{
 		Original: func(offset int, piece []byte) {
 			original = append(original[:offset], piece...)
 			meddle(offset)
@@ -60,7 +60,7 @@ func TestPackStoresOnlyWhatDecodesToTheChunk(t *testing.T) {
 			w, ignore := takeWorkspace(), func(int, []byte) {}
 			defer w.release()
 			c := check{w: w, src: data}
-			c.finish(encoded, id, Witness{ignore, ignore})
+			c.finish(encoded, id, Observer{ignore, ignore})
 			return c.err
 		}
 		require.NoError(t, finish(good))

@@ -14,11 +14,11 @@ func (k *Checkpoint) Durable() bool { return k.GetStage() == Checkpoint_DURABLE 
 // ViaStore reports whether the store can save k.
 func (k *Checkpoint) ViaStore() bool { return k.GetRoute() != Checkpoint_BY_NODES }
 
-// Lone reports whether only the store can.
-func (k *Checkpoint) Lone() bool { return k.GetRoute() == Checkpoint_BY_STORE }
+// StoreOnly reports whether only the store can.
+func (k *Checkpoint) StoreOnly() bool { return k.GetRoute() == Checkpoint_BY_STORE }
 
 // Lost reports whether some part of k was found to have no good copy.
 func (k *Checkpoint) Lost() bool { return k.GetHealth().GetLost() }
 
-// Thinned reports whether the checkpoint has ceased to count as saved, and is not yet durable.
-func (k *Checkpoint) Thinned() bool { return k.GetHealth().GetThinned() && !k.Durable() }
+// SingleCopy reports whether the checkpoint has ceased to count as saved, and is not yet durable.
+func (k *Checkpoint) SingleCopy() bool { return k.GetHealth().GetThinned() && !k.Durable() }

@@ -13,8 +13,8 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/base/mtls"
-	"halyard.example/kedge/internal/store/setup"
-	"halyard.example/kedge/internal/store/standin"
+	"halyard.example/kedge/internal/control/setup"
+	"halyard.example/kedge/internal/launch/served"
 )
 
 // The variables with the keys of a served store.
@@ -64,7 +64,7 @@ func (t *trial) placeStore() {
 	if t.eachServes() {
 		endpoint = hostPort("127.0.0.1", t.Port+1+t.Host)
 	}
-	t.store = standin.RemoteURL(endpoint, "bench", "", keyFile)
+	t.store = served.RemoteURL(endpoint, "bench", "", keyFile)
 	if index := t.Host - (len(t.Hosts) - len(servers)); index >= 0 && t.isKedge() {
 		listen := t.Port + 1 + index
 		t.server = t.start("the store", nil, t.kedge(), "store", "serve", "--dir", "store", "--listen", hostPort("", listen),

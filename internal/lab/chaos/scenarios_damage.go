@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/store/creds"
 )
 
 // whole records that the checkpoint has a good copy of each shard, for as long as restore takes.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 // onlooker returns an operator who keeps looking at the status, and records its verdict.

@@ -16,12 +16,13 @@ import (
 	"syscall"
 	"time"
 
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
+	"halyard.example/kedge/internal/lab/s3server"
+	"halyard.example/kedge/internal/launch/served"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
-	"halyard.example/kedge/internal/store/standin"
 )
 
 // strangers tries each door of the sandbox's own agents and store, under a running job.
@@ -59,12 +60,12 @@ func (r *runner) strangers() {
 	for range 20 {
 		r.babble(net.Dial("tcp", server))
 	}
-	keys, err := standin.EnsureKeys(r.ctx, location.Query().Get("credentials-file"))
+	keys, err := s3server.EnsureKeys(r.ctx, location.Query().Get("credentials-file"))
 	r.must(err)
 	keys.Secret = "not-the-secret-of-this-store"
 	wrongKeys := filepath.Join(scratch, "wrong-keys")
 	r.must(os.WriteFile(wrongKeys, keys.Credentials(), 0o600))
-	st, err := store.Open(standin.URL(server, r.storeDir(), wrongKeys))
+	st, err := store.Open(served.URL(server, r.storeDir(), wrongKeys))
 	r.must(err)
 	defer st.Close()
 	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)

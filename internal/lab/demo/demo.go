@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/figures"
 	"halyard.example/kedge/internal/lab/ocean"
+	"halyard.example/kedge/internal/lab/s3server"
 	"halyard.example/kedge/internal/launch/local"
 )
 
@@ -130,7 +131,7 @@ func (d *demo) runModel(ctx context.Context) (err error) {
 
 func (d *demo) loseRack(ctx context.Context) error {
 	d.heading("3. Kill %s with its disks, and resume on fresh nodes", lostRack)
-	before, err := d.cluster.StoreCounters(ctx)
+	before, err := s3server.ReadCounters(ctx, d.cluster.Store())
 	if err != nil {
 		return err
 	}
@@ -151,7 +152,7 @@ func (d *demo) loseRack(ctx context.Context) error {
 	if d.second, d.fromPartners, err = d.resume(ctx); err != nil {
 		return err
 	}
-	after, err := d.cluster.StoreCounters(ctx)
+	after, err := s3server.ReadCounters(ctx, d.cluster.Store())
 	if err != nil {
 		return err
 	}

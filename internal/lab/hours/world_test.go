@@ -23,15 +23,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/node/agent"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/run"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 const (
@@ -111,7 +111,7 @@ func (w *world) start(allocation string, takeOver bool) {
 		c.Store, c.Dir, c.Name, c.Domain = filepath.Join(w.dir, "store"), filepath.Join(w.dir, n.name), n.name, fmt.Sprint("rack", i%w.racks)
 		c.Listen, c.Advertise, c.Allocation, c.Nodes = "127.0.0.1:0", fmt.Sprint("127.0.1.", i+1), allocation, working+spares
 		c.TakeOver, c.Heartbeat = takeOver, w.heartbeat
-		c.Disk = need.Of(need.Job{State: ranksPerNode * rankBytes, Ranks: ranksPerNode, Keep: c.Keep, Copies: c.Copies}).Disk
+		c.Disk = sizing.Of(sizing.Job{State: ranksPerNode * rankBytes, Ranks: ranksPerNode, Keep: c.Keep, Copies: c.Copies}).Disk
 		c.Log = slog.New(slog.NewTextHandler(w.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", n.name)
 		shared, err := store.Open(c.Store)
 		require.NoError(w, err)
@@ -148,18 +148,18 @@ func (w *world) kill(n *node) {
 }
 
 // finish has the real supervisor take the job to a step, and requires that it ends with that step durable.
-func (w *world) finish(last int64, c launch.Config) {
+func (w *world) finish(last int64, c run.Config) {
 	result := w.run(last, c)
-	require.Equal(w, launch.Finished, result.Outcome)
+	require.Equal(w, run.Finished, result.Outcome)
 	require.Equal(w, last, result.Durable.Step)
 }
 
-func (w *world) run(last int64, c launch.Config) launch.Result {
+func (w *world) run(last int64, c run.Config) run.Result {
 	w.store.rate.Store(storeRate)
-	result, err := launch.Run(w.Context(), launch.Config{
+	result, err := run.Run(w.Context(), run.Config{
 		Command: []string{"true"}, Store: filepath.Join(w.dir, "store"), Ranks: working * ranksPerNode, Spares: spares, HangAfter: c.HangAfter, Deadline: c.Deadline,
 		Simulate: func(ctx context.Context, run string, nodes []*pb.Hello) error { return w.launch(ctx, run, nodes, last) },
-		OnEvent: func(e launch.Event) {
+		OnEvent: func(e run.Event) {
 			if w.log = append(w.log, e.Text); !strings.HasPrefix(e.Text, "drained") {
 				w.Log(time.Since(w.began).Round(time.Second), e.Text)
 			}

@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/figures"
 	"halyard.example/kedge/internal/lab/history"
+	"halyard.example/kedge/internal/lab/s3server"
 	"halyard.example/kedge/internal/launch/local"
 )
 
@@ -66,7 +67,7 @@ func (b *bench) steady() error {
 		return err
 	}
 	early, _, err := b.usage()
-	before, countErr := b.cluster.StoreCounters(b.ctx)
+	before, countErr := s3server.ReadCounters(b.ctx, b.cluster.Store())
 	if err = errors.Join(err, countErr); err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func (b *bench) steady() error {
 		}
 	})
 	late, _, usageErr := b.usage()
-	after, countErr := b.cluster.StoreCounters(b.ctx)
+	after, countErr := s3server.ReadCounters(b.ctx, b.cluster.Store())
 	if err = errors.Join(err, usageErr, countErr); err != nil {
 		return err
 	}

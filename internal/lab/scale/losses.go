@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/figures"
 	"halyard.example/kedge/internal/lab/history"
+	"halyard.example/kedge/internal/lab/s3server"
 )
 
 const victim = "rack1"
@@ -42,7 +43,7 @@ func (b *bench) lose(name string, racks ...string) error {
 		}
 		status = answer.Status
 	}
-	before, err := b.cluster.StoreCounters(b.ctx)
+	before, err := s3server.ReadCounters(b.ctx, b.cluster.Store())
 	if err != nil {
 		return err
 	}
@@ -54,7 +55,7 @@ func (b *bench) lose(name string, racks ...string) error {
 		}
 		return err
 	})
-	after, countErr := b.cluster.StoreCounters(b.ctx)
+	after, countErr := s3server.ReadCounters(b.ctx, b.cluster.Store())
 	if err = errors.Join(err, countErr); err != nil {
 		return err
 	}
@@ -99,7 +100,7 @@ func (b *bench) coldRestore(name, outcomes string, agentArgs ...string) error {
 		b.say(name, "failed: %s", restore.Detail)
 		return nil
 	}
-	counters, err := b.cluster.StoreCounters(b.ctx)
+	counters, err := s3server.ReadCounters(b.ctx, b.cluster.Store())
 	if err != nil {
 		return err
 	}

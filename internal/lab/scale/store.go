@@ -16,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/lab/chaos"
 	"halyard.example/kedge/internal/lab/figures"
 	"halyard.example/kedge/internal/lab/history"
+	"halyard.example/kedge/internal/lab/s3server"
 	"halyard.example/kedge/internal/launch/local"
 )
 
@@ -141,7 +142,7 @@ func (b *bench) share(seconds float64) string {
 
 // sayOperations prints what the store has been asked since it had the counts before, and returns the new ones.
 func (b *bench) sayOperations(before map[string]int64) (map[string]int64, error) {
-	counters, err := b.cluster.StoreCounters(b.ctx)
+	counters, err := s3server.ReadCounters(b.ctx, b.cluster.Store())
 	if err != nil {
 		return nil, err
 	}

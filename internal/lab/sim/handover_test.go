@@ -36,7 +36,7 @@ func checkRelease(w *world, l *leader) {
 	for _, f := range w.facts {
 		k := cat.Find(f.id)
 		// One that was passed over is kept for a while too, so that a rollback can be undone.
-		left := k.GetPassedOver() && k.Saved() && !k.Lost() && !k.Thinned() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.room > 0 }) &&
+		left := k.GetPassedOver() && k.Saved() && !k.Lost() && !k.SingleCopy() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.room > 0 }) &&
 			!slices.ContainsFunc(f.record.Bundles, func(b *pb.Bundle) bool { return l.domains(holds(b, false)) == 0 })
 		if !left && !slices.Contains(w.needing(f.call.bundles[0]), f) || f.expired || catalog.Secure(k) || cat.Epoch() != w.ledger().Epoch {
 			continue

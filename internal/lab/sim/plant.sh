@@ -41,7 +41,7 @@ plant() {
   missed=1
 }
 
-plant no-confirmation control/coordinator/witness/confirm.go 's/{ w.wanted = w.cat.Version }/{ w.confirm(w.cat.Version) }/'
+plant no-confirmation control/coordinator/confirm/confirm.go 's/{ w.wanted = w.cat.Version }/{ w.confirm(w.cat.Version) }/'
 plant no-wait-for-half control/coordinator/fleet/members.go 's/have >= need/have >= 0/'
 plant no-barrier control/coordinator/fleet/members.go 's/} else if joining {/} else if false {/'
 plant no-recall control/coordinator/fleet/recall.go 's/!f.cat.JobHasSaved() || !f.AwaitsNodes()/true || !f.AwaitsNodes()/'
@@ -53,7 +53,7 @@ plant pins-ignored control/catalog/retain.go 's/pinned: *c.cat().Pinned(id)/pinn
 plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
 plant gaps-ignored control/catalog/policy.go 's/k.Saved() && !k.Lost() && !k.PassedOver && k.Record.Id/k.Saved() \&\& !k.Lost() \&\& k.Record.Id/' TestARunThatOutlivesItsEpochStillPassesOver
 plant unreachable-counted control/catalog/retain.go 's/return alive(k) && whole(k)/return alive(k)/'
-plant record-in-one-domain control/coordinator/witness/records.go 's/len(domains) >= 2/len(domains) >= 1/'
+plant record-in-one-domain control/coordinator/confirm/records.go 's/len(domains) >= 2/len(domains) >= 1/'
 plant drop-untold control/changes/reports.go 's/if listed < len(r.told) {/if listed+1 < len(r.told) {/'
 plant change-untold control/changes/reports.go 's/if t.holding != h && /if t.holding == nil \&\& /'
 plant picture-outlives-session control/coordinator/fleet/sessions.go 's/n.picture, n.touchedCopies = /_, n.touchedCopies = /'
@@ -67,10 +67,10 @@ plant last-drain-waits control/coordinator/storework/drain.go 's/ && !w.hurried(
 plant sweep-takes-later-drains format/ledger/sweep.go 's/ || d.Number > lastDrain//'
 plant sweep-takes-drain-in-hand control/catalog/ledger.go 's/dirs\[k.Dir\] = true/_ = k/'
 plant gap-not-awaited control/catalog/notices.go 's/return c.WithheldFrom != 0 && /return false \&\& /'
-plant witnessed-pins-ignored control/coordinator/witness/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Gaps: kept.Gaps})/' TestAPinThatOnlyANoticeNamesIsListedAndCanBeGivenUp
-plant witnessed-gaps-ignored control/coordinator/witness/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Pins: kept.Pins, Missed: kept.Missed})/' TestAGapThatOneNodeStillKeepsOutlivesTheCluster
+plant witnessed-pins-ignored control/coordinator/confirm/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Gaps: kept.Gaps})/' TestAPinThatOnlyANoticeNamesIsListedAndCanBeGivenUp
+plant witnessed-gaps-ignored control/coordinator/confirm/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Pins: kept.Pins, Missed: kept.Missed})/' TestAGapThatOneNodeStillKeepsOutlivesTheCluster
 plant job-mark-deleted format/ledger/jobmark.go 's/ && entry.ResetAt != 0 {/ || entry.Floor != 0 {/'
-plant one-witness control/coordinator/witness/notices.go 's/w.mostOfRoster(keepsAll)/w.fleet.CountOf(w.cat.Members, keepsAll) > 0/'
+plant one-witness control/coordinator/confirm/notices.go 's/w.mostOfRoster(keepsAll)/w.fleet.CountOf(w.cat.Members, keepsAll) > 0/'
 plant lineage-forgotten control/catalog/runs.go 's/if op.Resumes.GetSavedSince() {/if op.Resumes != nil {/' TestARunThatOutlivesItsEpochStillPassesOver
 plant replaced-run-resumes control/coordinator/runs/succession.go 's/case ru.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
 plant saved-before-durable control/catalog/viastore.go 's/return k.ViaStore() && /return false \&\& /'
@@ -79,7 +79,7 @@ plant fork-guessed control/catalog/fork.go 's/if theirs == nil {/if true {/'
 plant fork-never-decided control/catalog/fork.go 's/return EpochOf(latest) > /return false \&\& EpochOf(latest) > /'
 plant backup-believes-nodes control/catalog/foreign.go 's/return record.Foreign || unlisted(c.Next, record) ||/return/'
 plant restart-taken-for-backup control/epoch/claim.go 's/EndEpoch(claim, number-1)/EndEpoch(claim, number-2)/'
-plant members-unwitnessed control/coordinator/witness/confirm.go 's/needed.members = w.rosters.unlogged(w.cat)/needed.members = nil/'
+plant members-unwitnessed control/coordinator/confirm/confirm.go 's/needed.members = w.rosters.unlogged(w.cat)/needed.members = nil/'
 plant members-unheard-of control/coordinator/fleet/roster.go 's/if !witness.joining {/if true {/' TestANodeThatOnlyANoticeNamesJoinsTheRoster
 plant empty-disks-vouch control/coordinator/fleet/roster.go 's/m.Disk == 0 ||/true ||/'
 plant lent-copy-counts control/coordinator/copies/copies.go 's/h.Lent && !lent ||/false \&\& !lent ||/'

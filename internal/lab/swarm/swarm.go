@@ -17,10 +17,10 @@ import (
 
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/cluster"
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"unicode/utf8"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/control/rpc"
-	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/store"
 )

@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/launch/topology"
 )
 
 // Terms are what all the members that run at one time must agree on.

@@ -14,8 +14,8 @@ import (
 	"syscall"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/store/setup"
-	"halyard.example/kedge/internal/store/standin"
+	"halyard.example/kedge/internal/control/setup"
+	"halyard.example/kedge/internal/launch/served"
 )
 
 // planStore gives the server an address, which it keeps for the cluster's life. It takes the last
@@ -34,7 +34,7 @@ func (c *Cluster) planStore() error {
 		return err
 	}
 	// The key is the directory's, and may have been deleted or replaced since. The server shows that one's certificate.
-	if err := os.RemoveAll(filepath.Join(dir, standin.CertificateFile)); err != nil {
+	if err := os.RemoveAll(filepath.Join(dir, served.CertificateFile)); err != nil {
 		return err
 	}
 	last, _ := os.ReadFile(c.runPath("store-addresses")) // there is none at first
@@ -85,10 +85,5 @@ func (c *Cluster) Store() string {
 		return cmp.Or(c.layout.Config.Store, c.StoreDir())
 	}
 	s := c.layout.Servers[0]
-	return standin.URL(s.Address, s.Dir, c.runPath("store-keys"))
-}
-
-// StoreCounters returns what the store's server has done since it last started.
-func (c *Cluster) StoreCounters(ctx context.Context) (standin.Counters, error) {
-	return standin.ReadCounters(ctx, c.Store())
+	return served.URL(s.Address, s.Dir, c.runPath("store-keys"))
 }

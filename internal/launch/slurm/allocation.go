@@ -8,10 +8,10 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/supervisor"
-	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
@@ -34,16 +34,16 @@ type Request struct {
 // Allocation is this Slurm job, for as long as one `kedge run` supervises it. What follows the job's
 // end, nodes, signals and orphans also takes a nil one, for a site that has no Slurm.
 type Allocation struct {
-	job     Job
-	parts   []part // of the command
-	step    *Step  // of the last launch
-	turn    firststart.Turn
-	limit   *TimeLimit
-	orphans *orphans
-	witness *witness // of the last launch, if it has one
-	removed []string
-	unguard func()
-	vacate  func() // for its neighbours
+	job      Job
+	parts    []part // of the command
+	step     *Step  // of the last launch
+	turn     firststart.Turn
+	limit    *TimeLimit
+	orphans  *orphans
+	sigwatch *sigwatch // of the last launch, if it has one
+	removed  []string
+	unguard  func()
+	vacate   func() // for its neighbours
 }
 
 // Open divides the job's nodes, and starts to follow its time limit and guard its first node.
@@ -85,12 +85,12 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 	return a, s, nil
 }
 
-// Close releases the guards and the witness, has the caller stop its own steps, and cancels what is left.
+// Close releases the guards and the sigwatch, has the caller stop its own steps, and cancels what is left.
 func (a *Allocation) Close(stopSteps func()) {
 	if a != nil {
 		a.unguard()
 		a.vacate()
-		a.witness.dismiss()
+		a.sigwatch.dismiss()
 		defer a.orphans.close()
 	}
 	stopSteps()

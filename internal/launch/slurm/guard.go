@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/launch/supervisor"
-	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/launch/waits"
 )
 

@@ -11,10 +11,10 @@ import (
 	"strconv"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/supervisor"
-	"halyard.example/kedge/internal/launch/topology"
 )
 
 // Inside reports whether this process is part of a Slurm job.
@@ -144,7 +144,7 @@ var taskDefaults = regexp.MustCompile(`^(SLURM|SRUN)_(EXACT|EXCLUSIVE|NTASKS_PER
 	`DISTRIBUTION|HOSTFILE|LABELIO|STD(IN|OUT|ERR)MODE|INPUT|OUTPUT|ERROR|SRUN_MULTI|BCAST|TIMELIMIT)`)
 
 // ownSteps are the names that OwnSrun is given.
-var ownSteps = []string{"kedge-agent", "kedge-guard", "kedge-lookout", "kedge-probe", "kedge-rehearsal", "kedge-watcher", "kedge-witness"}
+var ownSteps = []string{"kedge-agent", "kedge-guard", "kedge-lookout", "kedge-probe", "kedge-rehearsal", "kedge-watcher", "kedge-sigwatch"}
 
 // ownOptions follow the name of each of Kedge's steps. They tell it from a user's, which may have any name.
 var ownOptions = []string{"--overlap", "--whole", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--network=no_vni",

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/control/rpc"
-	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/launch/waits"
 )
 

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/process"
-	"halyard.example/kedge/internal/launch/topology"
 )
 
 // PrepareSrun sets the environment of a script's srun in this process, and returns its arguments. launched has each rank's host.

@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/launch/mpi"
-	"halyard.example/kedge/internal/launch/topology"
 )
 
 // maxListed is how many tasks srun can place from one list of hosts: MAX_RANGES in Slurm's hostlist.c.

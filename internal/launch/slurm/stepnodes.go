@@ -3,7 +3,7 @@ package slurm
 import (
 	"slices"
 
-	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/base/topology"
 )
 
 // stepNodesEnv returns the variables for an srun with one program, whose ranks are on hosts.

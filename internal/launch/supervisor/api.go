@@ -94,8 +94,8 @@ type Observation struct {
 	HeirRuns bool
 	// HeirFinished says that it has come back although it has finished there.
 	HeirFinished bool
-	// WitnessSignalled says that a signal has ended the last launch's witness.
-	WitnessSignalled bool
+	// SigwatchSignalled says that a signal has ended the last launch's sigwatch.
+	SigwatchSignalled bool
 	// Lesson is the running launch's, and comes for the last time with its Exit.
 	Lesson Lesson
 }

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/base/topology"
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
-	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/launch/waits"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 // Lost nodes are rarely the job's fault, so they get this many times MaxFailures. So do crashes after

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 // narrator finds what the job's log must say of its checkpoints.

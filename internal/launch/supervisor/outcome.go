@@ -3,10 +3,10 @@ package supervisor
 import (
 	"cmp"
 
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 var finished = Result{Outcome: Finished, Reason: "the job finished"}

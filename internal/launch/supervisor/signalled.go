@@ -9,7 +9,7 @@ import "halyard.example/kedge/internal/launch/facts"
 type stepSignals struct{ any, fatal bool }
 
 func (s *supervisor) hearSignals() {
-	s.signalled.any = s.signalled.any || s.WitnessSignalled
+	s.signalled.any = s.signalled.any || s.SigwatchSignalled
 	before, now := facts.ByName(s.before), facts.ByName(s.Status)
 	for _, name := range s.layout.slots {
 		was, is := before[name], now[name]

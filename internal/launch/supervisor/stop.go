@@ -6,10 +6,10 @@ import (
 	"syscall"
 	"time"
 
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 // A job does not read the advice to stop if, over IgnoredFor, it saves this many checkpoints that it

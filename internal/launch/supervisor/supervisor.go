@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 // runPrefix starts the ID of every run that a supervisor launches.

@@ -13,14 +13,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Anywhere stands for no NUMA domain in particular.
+// Anywhere stands for no NUMA node in particular.
 const Anywhere = -1
 
 // Topology says how the kernel's cores, which are hardware threads, lie in the machine.
-// A core that it does not know has no sibling and no domain.
+// A core that it does not know has no sibling and no NUMA node.
 type Topology struct {
-	siblings map[int]Cores
-	domains  map[int]int // empty if the machine has only one
+	siblings  map[int]Cores
+	numaNodes map[int]int // empty if the machine has only one
 }
 
 // Machine returns this machine's topology.
@@ -28,14 +28,14 @@ var Machine = sync.OnceValue(func() *Topology { return ReadTopology(os.DirFS("/s
 
 // ReadTopology reads a tree like /sys/devices/system.
 func ReadTopology(system fs.FS) *Topology {
-	t := &Topology{siblings: map[int]Cores{}, domains: map[int]int{}}
+	t := &Topology{siblings: map[int]Cores{}, numaNodes: map[int]int{}}
 	for _, core := range readList(system, "cpu/online") {
 		t.siblings[core] = readList(system, fmt.Sprintf("cpu/cpu%d/topology/thread_siblings_list", core))
 	}
-	if domains := readList(system, "node/has_memory"); len(domains) > 1 {
-		for _, domain := range domains {
-			for _, core := range readList(system, path.Join("node", fmt.Sprint("node", domain), "cpulist")) {
-				t.domains[core] = domain
+	if numaNodes := readList(system, "node/has_memory"); len(numaNodes) > 1 {
+		for _, numaNode := range numaNodes {
+			for _, core := range readList(system, path.Join("node", fmt.Sprint("node", numaNode), "cpulist")) {
+				t.numaNodes[core] = numaNode
 			}
 		}
 	}
@@ -78,15 +78,15 @@ func (t *Topology) Physical(c Cores) int {
 	return len(first)
 }
 
-// Domain returns the NUMA domain that has all of c, or Anywhere.
-func (t *Topology) Domain(c ...int) int {
+// NumaNode returns the NUMA node that has all of c, or Anywhere.
+func (t *Topology) NumaNode(c ...int) int {
 	found := Anywhere
 	for i, core := range c {
-		domain, known := t.domains[core]
-		if !known || i > 0 && domain != found {
+		numaNode, known := t.numaNodes[core]
+		if !known || i > 0 && numaNode != found {
 			return Anywhere
 		}
-		found = domain
+		found = numaNode
 	}
 	return found
 }

@@ -8,10 +8,10 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/pathprobe"
 	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/runs"
 	"halyard.example/kedge/internal/node/save"
-	"halyard.example/kedge/internal/node/sounding"
 	"halyard.example/kedge/internal/node/tasks"
 	"halyard.example/kedge/internal/store"
 )
@@ -28,7 +28,7 @@ type Agent struct {
 	runs    *runs.Host
 	tasks   *tasks.Set
 	disk    distinctDisk
-	sounder sounding.Sounder
+	sounder pathprobe.Sounder
 	serving sync.WaitGroup // the peers
 	signals *pb.Signals    // replaced at each, since reports share it
 }

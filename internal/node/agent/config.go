@@ -10,10 +10,10 @@ import (
 	"unicode/utf8"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
-	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/node/briefing"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"

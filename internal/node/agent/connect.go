@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/briefing"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 const (

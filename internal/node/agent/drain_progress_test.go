@@ -13,7 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/store/standin"
+	"halyard.example/kedge/internal/lab/s3server"
+	"halyard.example/kedge/internal/launch/served"
 )
 
 // gate is a server's listener, which stops reading after so many bytes until it is opened.
@@ -48,16 +49,16 @@ func (c gated) Read(b []byte) (int, error) {
 // serveThrough serves the site's store as a bucket, and returns its URL.
 func (s *site) serveThrough(g *gate) string {
 	dir, keysFile := filepath.Join(s.dir, "store"), filepath.Join(s.dir, "keys")
-	keys, err := standin.EnsureKeys(s.t.Context(), keysFile)
+	keys, err := s3server.EnsureKeys(s.t.Context(), keysFile)
 	require.NoError(s.t, err)
-	server, err := standin.New(s.t.Context(), standin.Config{Dir: dir, Keys: keys})
+	server, err := s3server.New(s.t.Context(), s3server.Config{Dir: dir, Keys: keys})
 	require.NoError(s.t, err)
 	g.Listener, err = net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(s.t, err)
 	var serving sync.WaitGroup
 	serving.Go(func() { assert.NoError(s.t, server.Serve(s.t.Context(), g)) })
 	s.t.Cleanup(serving.Wait)
-	return standin.URL(g.Addr().String(), dir, keysFile)
+	return served.URL(g.Addr().String(), dir, keysFile)
 }
 
 // `kedge run` projects a last drain from this progress. Sockets hold megabytes of the parts under way, which must not count.

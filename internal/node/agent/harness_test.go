@@ -17,12 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/control/cluster"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
 )
@@ -50,7 +50,7 @@ func TestARankThatIsAheadLeavesALateOneItsBuffer(t *testing.T) {
 
 func TestRequiredCallsRunNoFurtherAheadThanTheDiskHolds(t *testing.T) {
 	n := newSite(t).start("a", func(c *Config) {
-		c.Disk = need.Of(need.Job{State: tier.Round(shardBytes), Ranks: 1, Keep: c.Keep, Copies: c.Copies}).Disk
+		c.Disk = sizing.Of(sizing.Job{State: tier.Round(shardBytes), Ranks: 1, Keep: c.Keep, Copies: c.Copies}).Disk
 	})
 	k := n.open(t, "run", 0, 1)
 	checkpoint(t, k, 1, state(1, shardBytes))

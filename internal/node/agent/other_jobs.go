@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 // lookAtOtherStore is a tier.Look. A store that is away, or that takes long, frees nothing. Nor does a bucket, whose keys this job lacks.

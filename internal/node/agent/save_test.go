@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/sizing"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/snapshot"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 // frozen is a peer that accepts connections and never answers.
@@ -228,7 +228,7 @@ func TestATightCapReusesOneBuffer(t *testing.T) {
 
 func TestADisklessCopyStaysUntilItIsDropped(t *testing.T) {
 	t.Parallel()
-	a := newSite(t).start("a", diskless, func(c *Config) { c.Memory = 6<<20 + need.Job{State: 1 << 20, Diskless: true}.Aside() })
+	a := newSite(t).start("a", diskless, func(c *Config) { c.Memory = 6<<20 + sizing.Job{State: 1 << 20, Diskless: true}.Aside() })
 	k := a.open(t, "run", 0, 1)
 	for seq := range uint64(6) {
 		r := request(seq+1, 1<<20)

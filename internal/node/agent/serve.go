@@ -10,11 +10,11 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/control/cluster"
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/transfer"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
 )
 
 // Run is an agent, until ctx ends.

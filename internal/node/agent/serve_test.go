@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/node/snapshot"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 func testConfig(t *testing.T) Config {

@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/control/creds"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 const (

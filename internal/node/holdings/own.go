@@ -99,7 +99,7 @@ func (o *Own) Admit(buffer *tier.Buffer, rank uint32, bytes int64) (_ *tier.Buff
 		}
 	}
 	if buffer != nil {
-		buffer = buffer.Pin()
+		buffer = buffer.Retain()
 	} else if buffer, err = set.Pool.Take(rank, bytes); err != nil {
 		if set.Disk == nil { // with a disk, copies give up their buffers by themselves
 			set.noteRefusal(&set.ownRefusals, err)

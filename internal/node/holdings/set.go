@@ -10,11 +10,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/versions"
 	"halyard.example/kedge/internal/node/board"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
 )
@@ -54,7 +54,7 @@ type Set struct {
 	arriving    map[*Intake]int64 // the packed bytes of the offers that were accepted into memory
 	lodgers     map[*lodger]bool
 	wanted      uint64 // how often the ranks have needed their buffers
-	job         need.Job
+	job         sizing.Job
 	stockedFor  string // a run
 	damage      []*pb.Damage
 	damageCount uint64
@@ -110,7 +110,7 @@ func (set *Set) Mount(identity string) (records string, err error) {
 
 // Claim gives the needs of the ranks on this node. The caller holds the board's lock.
 func (set *Set) Claim(claims map[uint32]tier.Claim, keep, copies int) {
-	set.job = need.Job{Ranks: len(claims), Keep: keep, Copies: copies, Diskless: set.Caps.Diskless}
+	set.job = sizing.Job{Ranks: len(claims), Keep: keep, Copies: copies, Diskless: set.Caps.Diskless}
 	for _, c := range claims {
 		set.job.State += tier.Round(c.Bytes)
 	}

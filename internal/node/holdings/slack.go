@@ -1,6 +1,6 @@
 package holdings
 
-import "halyard.example/kedge/internal/node/need"
+import "halyard.example/kedge/internal/base/sizing"
 
 // lacksSlack reports whether the disk has room for one more copy now, and for all that its job will need, but not for both.
 // A copy stays where it was saved. So one too many would stop the saves a few calls later, until a drain has ended.
@@ -20,6 +20,6 @@ func (set *Set) lacksSlack() bool {
 	if used < raw {
 		ratio = float64(used) / float64(raw)
 	}
-	slack := float64(limit) - ratio*float64(need.Of(set.job).Disk+extra)
+	slack := float64(limit) - ratio*float64(sizing.Of(set.job).Disk+extra)
 	return used+set.job.State < limit && slack >= 0 && slack < ratio*float64(set.job.State)
 }

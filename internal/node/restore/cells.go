@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/part"
 	"halyard.example/kedge/internal/format/pb"
@@ -28,7 +28,7 @@ func (src *Sources) TakeBuffer(ctx context.Context, rank uint32, bytes int64, no
 }
 
 // ReadCells copies what is wanted of the bundle, whose index has been read.
-func (r *Reader) ReadCells(ctx context.Context, reads atlas.Reads) error {
+func (r *Reader) ReadCells(ctx context.Context, reads arrays.Reads) error {
 	refs := reads.Refs()
 	if r.src.held.Get(r.Bundle.Id) == nil {
 		var here, elsewhere []bundle.Ref
@@ -50,7 +50,7 @@ func (r *Reader) ReadCells(ctx context.Context, reads atlas.Reads) error {
 // readParts has holders cut out the cells of chunks of which little is wanted: a halo one
 // cell wide touches every chunk of its neighbour. It returns the chunks that are left. After
 // any failure those are read whole, which finds out whose fault it is.
-func (r *Reader) readParts(ctx context.Context, reads atlas.Reads, refs []bundle.Ref) (left []bundle.Ref) {
+func (r *Reader) readParts(ctx context.Context, reads arrays.Reads, refs []bundle.Ref) (left []bundle.Ref) {
 	r.src.Lock()
 	holders := r.holders(&try{source: r.latest()})
 	r.src.Unlock()
@@ -69,7 +69,7 @@ func (r *Reader) readParts(ctx context.Context, reads atlas.Reads, refs []bundle
 	return slices.SortedFunc(slices.Values(append(q.left, q.todo...)), bundle.Ref.Compare)
 }
 
-func (r *Reader) askForParts(ctx context.Context, holder *pb.Peer, reads atlas.Reads, q *queue) {
+func (r *Reader) askForParts(ctx context.Context, holder *pb.Peer, reads arrays.Reads, q *queue) {
 	scratch, free, err := r.src.held.Pool.Rooms.Take()
 	if err != nil {
 		return

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/bundle"
 )
 
@@ -23,11 +23,11 @@ type Revisits struct {
 
 type visited struct {
 	known  *Known
-	lookup *atlas.Lookup
+	lookup *arrays.Lookup
 }
 
 // ReadIndex is r.ReadIndex for a new reader. It returns what the plan needs of the index. v may be nil.
-func (v *Revisits) ReadIndex(ctx context.Context, r *Reader, plan *atlas.Plan) (*bundle.Index, error) {
+func (v *Revisits) ReadIndex(ctx context.Context, r *Reader, plan *arrays.Plan) (*bundle.Index, error) {
 	kept, seen := v.find(r)
 	if kept != nil {
 		r.known, r.Index = kept.known, kept.lookup.Index
@@ -58,7 +58,7 @@ func (v *Revisits) find(r *Reader) (kept *visited, seen bool) {
 
 // keep remembers the reader's index, if there is room.
 func (v *Revisits) keep(r *Reader) error {
-	lookup, err := atlas.NewLookup(r.Index)
+	lookup, err := arrays.NewLookup(r.Index)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if _, seen := v.bundles[r.Bundle.Id]; seen || err != nil {
@@ -74,7 +74,7 @@ func (v *Revisits) keep(r *Reader) error {
 }
 
 // ReadCells is r.ReadCells for a small array. The next is likely to lie in the same chunks, so it keeps them.
-func (v *Revisits) ReadCells(ctx context.Context, r *Reader, reads atlas.Reads) error {
+func (v *Revisits) ReadCells(ctx context.Context, r *Reader, reads arrays.Reads) error {
 	refs := slices.DeleteFunc(reads.Refs(), func(ref bundle.Ref) bool { return v.recent.use(chunkID{r.Bundle.Id, ref}, reads[ref].Take) })
 	if len(refs) == 0 {
 		return nil

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/save"
 	"halyard.example/kedge/internal/node/snapshot"
@@ -172,7 +172,7 @@ func (at *attempt) Review() {
 	if d.Sealed() {
 		return
 	}
-	arrays, err := atlas.Of(d.Shards())
+	arrays, err := arrays.Of(d.Shards())
 	if err != nil {
 		at.Fail("layout", "%v", err)
 		return

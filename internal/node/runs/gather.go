@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/restore"
@@ -39,7 +39,7 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish, revi
 	var all []wishedBlock
 	for _, w := range wishes {
 		for i := range w.blocks {
-			if err := atlas.Accepts(route.Atlas, blockOf(&w.blocks[i])); err != nil {
+			if err := arrays.Accepts(route.Atlas, blockOf(&w.blocks[i])); err != nil {
 				return err
 			}
 			all = append(all, wishedBlock{w, i})
@@ -51,15 +51,15 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish, revi
 	}
 	for atOnce := blocksAtOnce; len(all) > 0; {
 		batch := all[:min(atOnce, len(all))]
-		blocks, targets := make([]*atlas.Block, len(batch)), make([]*atlas.Target, len(batch))
+		blocks, targets := make([]*arrays.Block, len(batch)), make([]*arrays.Target, len(batch))
 		for i, b := range batch {
 			memory := b.wish.buffer.Bytes()
 			blocks[i] = blockOf(&b.wish.blocks[b.index])
 			targets[i] = blocks[i].Target(&memory)
 		}
-		plan := atlas.NewPlan(route.Atlas, targets)
+		plan := arrays.NewPlan(route.Atlas, targets)
 		plan.Bounded = len(batch) > 1
-		if err := rd.fill(ctx, route, plan, revisits, wishes[0].bytes < bundle.ChunkBytes); errors.Is(err, atlas.ErrTooLarge) {
+		if err := rd.fill(ctx, route, plan, revisits, wishes[0].bytes < bundle.ChunkBytes); errors.Is(err, arrays.ErrTooLarge) {
 			atOnce = len(batch) / 2
 			continue
 		} else if err != nil {
@@ -80,7 +80,7 @@ type wishedBlock struct {
 }
 
 // fill carries a plan out.
-func (rd *round) fill(ctx context.Context, route *pb.Route, plan *atlas.Plan, revisits *restore.Revisits, small bool) error {
+func (rd *round) fill(ctx context.Context, route *pb.Route, plan *arrays.Plan, revisits *restore.Revisits, small bool) error {
 	if plan.HasHalos() {
 		// Not all indexes can be kept, since a node may take cells from thousands of bundles.
 		err := rd.eachSource(ctx, route, revisits, func(ctx context.Context, r *restore.Reader) error {

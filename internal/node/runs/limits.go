@@ -5,20 +5,20 @@ import (
 	"fmt"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/tier"
 )
 
 // share describes the part of the run that is on this node. Its ranks' sizes may be those of different calls.
-func (r *run) share() need.Job {
+func (r *run) share() sizing.Job {
 	return r.sum(func(k *rank) (int64, bool) { return k.bytes, true })
 }
 
 // shareIn describes what the ranks here have brought to one call so far.
-func (r *run) shareIn(seq uint64) need.Job {
+func (r *run) shareIn(seq uint64) sizing.Job {
 	return r.sum(func(k *rank) (int64, bool) { return k.brought.bytes, k.brought.seq == seq })
 }
 
@@ -28,9 +28,9 @@ type brought struct {
 	bytes int64
 }
 
-func (r *run) sum(size func(*rank) (bytes int64, counts bool)) need.Job {
+func (r *run) sum(size func(*rank) (bytes int64, counts bool)) sizing.Job {
 	host := r.host
-	job := need.Job{Ranks: len(r.ranks), Keep: int(host.keep()), Copies: int(host.saver.Copies()), Diskless: host.held.Disk == nil}
+	job := sizing.Job{Ranks: len(r.ranks), Keep: int(host.keep()), Copies: int(host.saver.Copies()), Diskless: host.held.Disk == nil}
 	for _, k := range r.ranks {
 		if bytes, counts := size(k); counts {
 			job.State += tier.Round(bytes)
@@ -56,9 +56,9 @@ func (k *rank) AdmitList(regions, textBytes int64) error {
 }
 
 // checkLimits fails if the node can never hold the checkpoints of that much. Its advice is for all of the node's ranks.
-func (r *run) checkLimits(known need.Job) (cause string, err error) {
+func (r *run) checkLimits(known sizing.Job) (cause string, err error) {
 	host, job := r.host, r.share()
-	least, room := need.Of(known), need.Of(job)
+	least, room := sizing.Of(known), sizing.Of(job)
 	tooSmall := func(flag string, given bool, limit, wanted int64, what string) (string, error) {
 		subject, advice := "--"+flag, "set it to"
 		if !given {
@@ -69,7 +69,7 @@ func (r *run) checkLimits(known need.Job) (cause string, err error) {
 			subject, host.Name, units.Size(limit), what, units.Size(r.stateBytes()), advice, (wanted+1<<20-1)>>20)
 	}
 	what := "one snapshot"
-	kept := fmt.Sprintf("%d checkpoints, with replicas,", job.Keep+need.Passing)
+	kept := fmt.Sprintf("%d checkpoints, with replicas,", job.Keep+sizing.Passing)
 	if job.Lists() > 0 {
 		what = fmt.Sprintf("the lists of %d regions, and %s", job.Regions, what)
 	}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/node/holdings"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/save"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
@@ -25,7 +25,7 @@ func (at *attempt) leaveRoom(request snapshot.Request) error {
 	}
 	// Its copies also take room on the partners, whose own ranks may be behind. Their disks are taken to be like this one.
 	if job := r.share(); request.Required && held.Disk != nil && len(earlier) > 0 &&
-		need.Of(job).Disk+int64(len(earlier))*job.Checkpoint() > held.Disk.Capacity() {
+		sizing.Of(job).Disk+int64(len(earlier))*job.Checkpoint() > held.Disk.Capacity() {
 		return errNotItsTurn
 	}
 	var owed int64

@@ -126,7 +126,7 @@ func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader, id
 			host.Lock()
 			defer host.Unlock()
 			if k.restore == rs {
-				rs.buffer = buffer.Pin()
+				rs.buffer = buffer.Retain()
 			}
 			return nil
 		},
@@ -160,7 +160,7 @@ func (k *rank) Prefetch(ctx context.Context, want int64) (_ snapshot.Buffer, ver
 	if rs.ended {
 		verified = rs.shard.Bytes
 	}
-	buffer := rs.buffer.Pin()
+	buffer := rs.buffer.Retain()
 	return buffer, verified, sync.OnceFunc(buffer.Release), nil
 }
 

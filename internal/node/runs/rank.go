@@ -36,7 +36,7 @@ type rank struct {
 	seat      *sched.Seat // it computes from a checkpoint call or the end of a wait, until it waits, restores or leaves
 
 	connected, died bool
-	domain          int // NUMA
+	numaNode        int
 	bytes           int64
 	brought         brought // to its latest call
 	regions, text   int64   // see need.Job

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/restore"
@@ -19,13 +19,13 @@ import (
 )
 
 // reportedHashes bounds a report. It is two for each array of a checkpoint that can be resharded.
-const reportedHashes = 2 * atlas.MaxArrays
+const reportedHashes = 2 * arrays.MaxArrays
 
 // resharding is the part of a round that gives ranks other blocks than they saved.
 type resharding struct {
-	waiting  []*wish             // for the other ranks
-	blocks   []*snapshot.Region  // that the leader has been asked about
-	needs    map[atlas.Need]bool // of those
+	waiting  []*wish              // for the other ranks
+	blocks   []*snapshot.Region   // that the leader has been asked about
+	needs    map[arrays.Need]bool // of those
 	sent     *pb.Wish
 	life     context.Context // of the gatherings, or nil before the first
 	cancel   context.CancelFunc
@@ -51,9 +51,9 @@ func (rd *round) otherSize() uint32 {
 	return 0
 }
 
-func outlines(arrays []*pb.Array) (regions []snapshot.Region) {
-	for _, a := range arrays {
-		regions = append(regions, atlas.Outline(a))
+func outlines(saved []*pb.Array) (regions []snapshot.Region) {
+	for _, a := range saved {
+		regions = append(regions, arrays.Outline(a))
 	}
 	return regions
 }
@@ -139,7 +139,7 @@ func (k *rank) Reshard(ctx context.Context, regions []snapshot.Region, bytes int
 func (k *rank) newWish(ctx context.Context, regions []snapshot.Region, bytes int64) (*wish, error) {
 	w := &wish{rank: k, recovery: k.restore, blocks: regions, bytes: bytes, filled: make([]snapshot.Filled, len(regions))}
 	for _, r := range regions {
-		if b, err := atlas.Parse(r); b == nil {
+		if b, err := arrays.Parse(r); b == nil {
 			return nil, errcode.New(errcode.Invalid, "region %q of rank %d is no block (%v); give its global shape and offset", r.Name, k.id, err)
 		}
 	}
@@ -147,13 +147,13 @@ func (k *rank) newWish(ctx context.Context, regions []snapshot.Region, bytes int
 	if err != nil {
 		return nil, err
 	}
-	w.buffer, w.recovery.buffer = buffer, buffer.Pin()
+	w.buffer, w.recovery.buffer = buffer, buffer.Retain()
 	return w, nil
 }
 
 // blockOf parses a region that newWish has checked.
-func blockOf(r *snapshot.Region) *atlas.Block {
-	b, _ := atlas.Parse(*r)
+func blockOf(r *snapshot.Region) *arrays.Block {
+	b, _ := arrays.Parse(*r)
 	return b
 }
 
@@ -178,7 +178,7 @@ func (rd *round) sendWishes() {
 	if r.addNeeds(rd.choice.GetRoute().GetAtlas(), wishes) || r.sent == nil {
 		// A random start keeps the answer to an earlier agent's wish from passing for this one's.
 		r.sent = &pb.Wish{Serial: cmp.Or(r.sent.GetSerial(), rand.Uint32N(1<<31)) + 1}
-		r.sent.Atlas, err = atlas.Wish(func(yield func(*atlas.Block) bool) {
+		r.sent.Atlas, err = arrays.Wish(func(yield func(*arrays.Block) bool) {
 			for _, region := range r.blocks {
 				if !yield(blockOf(region)) {
 					return
@@ -216,11 +216,11 @@ func (rd *round) sendWishes() {
 func (r *resharding) addNeeds(saved *pb.Atlas, wishes []*wish) bool {
 	before := len(r.blocks)
 	if r.needs == nil {
-		r.needs = map[atlas.Need]bool{}
+		r.needs = map[arrays.Need]bool{}
 	}
 	for _, w := range wishes {
 		for i := range w.blocks {
-			need, known := atlas.NeedOf(saved, blockOf(&w.blocks[i]))
+			need, known := arrays.NeedOf(saved, blockOf(&w.blocks[i]))
 			if !known || !r.needs[need] {
 				r.blocks = append(r.blocks, &w.blocks[i])
 			}

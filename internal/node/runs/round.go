@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -269,7 +269,7 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 // probed keeps the list of arrays, since a verdict would take it from the choice.
 func (rs *recovery) probed() snapshot.Info {
 	rd, c := rs.round, rs.round.choice
-	rs.arrays, rs.told = atlas.Shared(c.Route.GetAtlas()), true
+	rs.arrays, rs.told = arrays.Shared(c.Route.GetAtlas()), true
 	return snapshot.Info{ID: c.Id, Step: c.Step, Note: c.Note, OtherSize: rd.otherSize(), Arrays: uint32(len(rs.arrays))}
 }
 

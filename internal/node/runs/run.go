@@ -10,7 +10,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/node/snapshot"
@@ -76,7 +76,7 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 	}
 	r.noteOpening(hello)
 	k := &rank{host: host, run: r, id: hello.Rank, connected: true, calls: hello.Calls, publish: publish, ticket: hello.Ticket, seat: host.Sched.Seat(hello.PID), replaces: map[uint64]uint64{}}
-	k.domain = k.seat.Domain()
+	k.numaNode = k.seat.NumaNode()
 	if old := r.ranks[k.id]; old != nil {
 		k.bytes, k.mode, k.replaces, k.unrestored = old.bytes, old.mode, old.replaces, old.unrestored
 		k.calls = old.calls
@@ -101,7 +101,7 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 }
 
 func (host *Host) checkHello(h snapshot.Hello, lone bool) error {
-	err := atlas.Fits(host.Orders, h.Job, h.Size)
+	err := arrays.Fits(host.Orders, h.Job, h.Size)
 	if strings.HasPrefix(h.Run, rankenv.UnplacedPrefix) {
 		err = rankenv.ErrUnplaced
 	} else if strings.HasPrefix(h.Run, rankenv.DoubtfulPrefix) {
@@ -140,7 +140,7 @@ func (host *Host) claim() {
 	for _, r := range host.runs {
 		for _, k := range r.ranks {
 			if k.connected {
-				claims[k.id] = tier.Claim{Bytes: max(claims[k.id].Bytes, k.bytes), Domain: k.domain}
+				claims[k.id] = tier.Claim{Bytes: max(claims[k.id].Bytes, k.bytes), NumaNode: k.numaNode}
 			}
 		}
 	}

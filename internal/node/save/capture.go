@@ -16,7 +16,7 @@ import (
 type capture struct {
 	draft    *Draft
 	seat     *sched.Seat
-	domain   int // the rank's NUMA domain
+	numaNode int // the rank's NUMA node
 	shard    bundle.Shard
 	chunks   []bundle.Sealed
 	buffer   *tier.Buffer    // the writers' pin
@@ -35,9 +35,9 @@ func (c *capture) HasFreeCore() bool { return c.seat.HasFreeCore(c.shard.Bytes) 
 
 // Ready implements snapshot.Capture.
 func (c *capture) Ready(chunk int) {
-	pin := c.buffer.Pin()
+	pin := c.buffer.Retain()
 	_, length := bundle.Extent(c.shard.Bytes, uint32(chunk))
-	c.draft.saver.Sched.Start(c.domain, length, func() {
+	c.draft.saver.Sched.Start(c.numaNode, length, func() {
 		defer pin.Release()
 		if !c.draft.own.GivenUp() {
 			c.take(uint32(chunk))
@@ -53,7 +53,7 @@ func (c *capture) take(chunk uint32) {
 	c.shard.Hashes[chunk], c.chunks[chunk] = sealed.Hash(), sealed
 	out := transfer.Outgoing{Ref: bundle.Ref{Rank: c.shard.Rank, Chunk: chunk}, ShardBytes: c.shard.Bytes, Sealed: sealed}
 	d.mu.Lock()
-	d.ready = append(d.ready, readyChunk{out, c.domain})
+	d.ready = append(d.ready, readyChunk{out, c.numaNode})
 	d.raw, d.stored = d.raw+int64(len(data)), d.stored+int64(len(sealed.Bytes()))
 	d.mu.Unlock()
 	d.grown.Fire()

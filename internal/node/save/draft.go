@@ -13,10 +13,10 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/format/versions"
+	"halyard.example/kedge/internal/node/hedging"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
-	"halyard.example/kedge/internal/node/steer"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/node/transfer"
 )
@@ -31,7 +31,7 @@ type Draft struct {
 	bundle       *pb.Bundle // once sealed
 	indexBytes   int64      // of the captures
 	sent         int64      // the most that any push has, or all together if the bundle is lent, as of the last look
-	stranded     bool       // see steer.Plan
+	stranded     bool       // see hedging.Plan
 	pause, stall time.Duration
 	slowdown     time.Duration // since the last draft
 
@@ -46,7 +46,7 @@ type Draft struct {
 
 type readyChunk struct {
 	transfer.Outgoing
-	domain int
+	numaNode int
 }
 
 // Open starts a bundle of about so many bytes, and its replication.
@@ -55,7 +55,7 @@ func (saver *Saver) Open(at Attempt, bytes int64) *Draft {
 	d := &Draft{saver: saver, slowdown: saver.Sched.Slowdown(), attempt: at, state: bytes, captures: map[uint32]*capture{}}
 	d.own = saver.held.NewOwn(max(1, rand.Uint64()), at)
 	d.replicate()
-	if !steer.HasTakers(saver.Orders.Partners, saver.Orders.Neighbors, int(saver.Copies())) {
+	if !hedging.HasTakers(saver.Orders.Partners, saver.Orders.Neighbors, int(saver.Copies())) {
 		saver.spareMemory(at, bytes)
 	}
 	return d
@@ -84,7 +84,7 @@ func (d *Draft) Admit(rank uint32, seat *sched.Seat, request snapshot.Request) (
 	}
 	chunks := bundle.Chunks(request.Bytes)
 	c := &capture{
-		draft: d, seat: seat, domain: seat.Domain(), chunks: make([]bundle.Sealed, chunks), buffer: buffer.Pin(), sending: buffer.Pin(), resumed: func() {},
+		draft: d, seat: seat, numaNode: seat.NumaNode(), chunks: make([]bundle.Sealed, chunks), buffer: buffer.Retain(), sending: buffer.Retain(), resumed: func() {},
 		shard: bundle.Shard{Rank: rank, Bytes: request.Bytes, Regions: request.Regions, Hashes: make([]bundle.Hash, chunks)},
 	}
 	if request.Mode == "copy" {

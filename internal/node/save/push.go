@@ -37,7 +37,7 @@ func (s *sender) start() {
 	s.streams.Go(func() error {
 		w := s.saver.Sched.Sending.Join(affinity.Anywhere)
 		defer w.Leave()
-		err := s.out.Stream(w, func() (transfer.Outgoing, bool) { return s.next(w.Domain()) })
+		err := s.out.Stream(w, func() (transfer.Outgoing, bool) { return s.next(w.NumaNode()) })
 		if err != nil {
 			s.out.Fail(err)
 		}
@@ -46,12 +46,12 @@ func (s *sender) start() {
 }
 
 // next starts another stream if there is a chunk and a core for it.
-func (s *sender) next(domain int) (_ transfer.Outgoing, more bool) {
+func (s *sender) next(numaNode int) (_ transfer.Outgoing, more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err := s.grown.Await(s.out.Life, &s.mu, func() bool { return s.queue.Len() > 0 || s.queued < len(s.ready) || s.index != nil })
 	for ; s.queued < len(s.ready); s.queued++ {
-		s.queue.Add(s.ready[s.queued].domain, s.ready[s.queued].Outgoing)
+		s.queue.Add(s.ready[s.queued].numaNode, s.ready[s.queued].Outgoing)
 	}
 	if err != nil || s.queue.Len() == 0 {
 		return transfer.Outgoing{}, false
@@ -59,5 +59,5 @@ func (s *sender) next(domain int) (_ transfer.Outgoing, more bool) {
 	for s.started < min(len(s.ready), max(leastStreams, s.saver.Sched.Width(s.admitted.Load()))) {
 		s.start()
 	}
-	return s.queue.Take(domain), true
+	return s.queue.Take(numaNode), true
 }

@@ -9,20 +9,20 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/node/hedging"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/sched"
-	"halyard.example/kedge/internal/node/steer"
 	"halyard.example/kedge/internal/node/transfer"
 )
 
 // replication carries out what package steer decides for a draft.
 type replication struct {
 	*Draft
-	steering *steer.Replication
-	pushes   map[*steer.Push]*push // that have not ended
+	steering *hedging.Replication
+	pushes   map[*hedging.Push]*push // that have not ended
 	group    sync.WaitGroup
 	news     sched.Signal // of the pushes, and of the bundles ahead
-	busy     bool         // see steer.Plan
+	busy     bool         // see hedging.Plan
 }
 
 type push struct {
@@ -32,7 +32,7 @@ type push struct {
 
 // replicate puts the draft at the end of the node's line.
 func (d *Draft) replicate() {
-	rp := &replication{Draft: d, pushes: map[*steer.Push]*push{}, steering: steer.New(d.saver.Habits, d.view())}
+	rp := &replication{Draft: d, pushes: map[*hedging.Push]*push{}, steering: hedging.New(d.saver.Habits, d.view())}
 	d.saver.line = append(d.saver.line, rp)
 	go rp.run(d.own.Sending())
 }
@@ -65,9 +65,9 @@ func (rp *replication) run(end func()) {
 	end()
 }
 
-func (d *Draft) view() steer.View {
+func (d *Draft) view() hedging.View {
 	saver, at := d.saver, d.attempt
-	v := steer.View{
+	v := hedging.View{
 		Now: time.Now(), Node: saver.Name, Partners: saver.Orders.Partners, Neighbors: saver.Orders.Neighbors, Copies: int(saver.Copies()),
 		Saved: at.Saved(), Skipped: at.Skipped() || saver.Life.Err() != nil, Required: at.Required(),
 		Sealed: d.Sealed(), Held: saver.held.Has(d.ID()), Written: d.own.Written(),
@@ -142,7 +142,7 @@ func (rp *replication) step() (next time.Duration) {
 	return plan.Next
 }
 
-func (rp *replication) start(state *steer.Push) {
+func (rp *replication) start(state *hedging.Push) {
 	ctx, cancel := context.WithCancel(rp.saver.Life)
 	p := &push{cancel: cancel}
 	rp.pushes[state], state.Held = p, state.Peer.Diskless
@@ -164,7 +164,7 @@ func (rp *replication) update(change func()) {
 }
 
 // offer waits for the seal if the peer has no disk, since that reserves the packed size.
-func (d *Draft) offer(ctx context.Context, to *steer.Push) (transfer.Offer, error) {
+func (d *Draft) offer(ctx context.Context, to *hedging.Push) (transfer.Offer, error) {
 	if !to.Peer.Diskless {
 		return transfer.Offer{Bundle: d.ID(), Hedge: to.Optional}, nil
 	}
@@ -177,7 +177,7 @@ func (d *Draft) offer(ctx context.Context, to *steer.Push) (transfer.Offer, erro
 }
 
 // send returns when the push fails, or the partner goes away after it.
-func (rp *replication) send(ctx context.Context, state *steer.Push, p *push) error {
+func (rp *replication) send(ctx context.Context, state *hedging.Push, p *push) error {
 	offer, err := rp.offer(ctx, state)
 	if err != nil {
 		return err

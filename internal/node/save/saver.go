@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"halyard.example/kedge/internal/node/board"
+	"halyard.example/kedge/internal/node/hedging"
 	"halyard.example/kedge/internal/node/holdings"
-	"halyard.example/kedge/internal/node/steer"
 	"halyard.example/kedge/internal/node/transfer"
 )
 
@@ -16,7 +16,7 @@ type Saver struct {
 	*board.Board
 	Peers      *transfer.Client // set before the first orders
 	IgnoreNaNs bool
-	Habits     *steer.Habits
+	Habits     *hedging.Habits
 
 	held   *holdings.Set
 	copies int            // until the leader says
@@ -25,7 +25,7 @@ type Saver struct {
 
 // New returns the saver of the node that has held.
 func New(held *holdings.Set, copies int) *Saver {
-	return &Saver{Board: held.Board, held: held, copies: copies, Habits: steer.NewHabits()}
+	return &Saver{Board: held.Board, held: held, copies: copies, Habits: hedging.NewHabits()}
 }
 
 // Copies returns the number of domains that must hold each bundle.

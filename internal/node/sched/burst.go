@@ -7,39 +7,39 @@ import (
 	"halyard.example/kedge/internal/node/affinity"
 )
 
-// Queue holds pieces of work by the NUMA domain of their bytes. Its user locks it.
+// Queue holds pieces of work by the NUMA node of their bytes. Its user locks it.
 type Queue[T any] struct {
-	domains [][]T // the first is Anywhere
-	count   int
+	numaNodes [][]T // the first is Anywhere
+	count     int
 }
 
 // Add puts a piece last.
-func (q *Queue[T]) Add(domain int, piece T) {
-	for len(q.domains) <= domain-affinity.Anywhere {
-		q.domains = append(q.domains, nil)
+func (q *Queue[T]) Add(numaNode int, piece T) {
+	for len(q.numaNodes) <= numaNode-affinity.Anywhere {
+		q.numaNodes = append(q.numaNodes, nil)
 	}
-	q.domains[domain-affinity.Anywhere] = append(q.domains[domain-affinity.Anywhere], piece)
+	q.numaNodes[numaNode-affinity.Anywhere] = append(q.numaNodes[numaNode-affinity.Anywhere], piece)
 	q.count++
 }
 
 // Len returns the number of pieces.
 func (q *Queue[T]) Len() int { return q.count }
 
-// Take returns the first piece of a domain, or if that has none, of the one with the most. The queue must not be empty.
-func (q *Queue[T]) Take(domain int) T {
-	from := domain - affinity.Anywhere
-	if from >= len(q.domains) || len(q.domains[from]) == 0 {
+// Take returns the first piece of a NUMA node, or if that has none, of the one with the most. The queue must not be empty.
+func (q *Queue[T]) Take(numaNode int) T {
+	from := numaNode - affinity.Anywhere
+	if from >= len(q.numaNodes) || len(q.numaNodes[from]) == 0 {
 		from = 0
-		for i, pieces := range q.domains {
-			if len(pieces) > len(q.domains[from]) {
+		for i, pieces := range q.numaNodes {
+			if len(pieces) > len(q.numaNodes[from]) {
 				from = i
 			}
 		}
 	}
 	var none T
-	piece := q.domains[from][0]
-	q.domains[from][0] = none
-	q.domains[from] = q.domains[from][1:]
+	piece := q.numaNodes[from][0]
+	q.numaNodes[from][0] = none
+	q.numaNodes[from] = q.numaNodes[from][1:]
 	q.count--
 	return piece
 }
@@ -60,22 +60,22 @@ func (s *Scheduler) BurstWidth(bytes int64) int {
 	return s.Width(bytes)
 }
 
-// Start queues work on so many bytes, which lie in a NUMA domain. The work does not wait, and Start never blocks.
-func (s *Scheduler) Start(domain int, bytes int, work func()) {
+// Start queues work on so many bytes, which lie in a NUMA node. The work does not wait, and Start never blocks.
+func (s *Scheduler) Start(numaNode int, bytes int, work func()) {
 	b := &s.burst
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.queue.Add(domain, work)
+	b.queue.Add(numaNode, work)
 	if b.bytes += int64(bytes); b.workers < s.BurstWidth(b.bytes) {
 		b.workers++
-		go s.work(domain)
+		go s.work(numaNode)
 	}
 }
 
-func (s *Scheduler) work(domain int) {
+func (s *Scheduler) work(numaNode int) {
 	b := &s.burst
 	s.AwaitPauses(context.Background())
-	w := s.Bursts.Join(domain)
+	w := s.Bursts.Join(numaNode)
 	defer w.Leave()
 	for {
 		s.AwaitPauses(context.Background())
@@ -88,7 +88,7 @@ func (s *Scheduler) work(domain int) {
 			b.mu.Unlock()
 			return
 		}
-		work := b.queue.Take(w.Domain())
+		work := b.queue.Take(w.NumaNode())
 		b.mu.Unlock()
 		work()
 	}

@@ -44,8 +44,8 @@ type Seat struct {
 // Seat returns the seat of a rank that is not computing yet.
 func (s *Scheduler) Seat(pid int) *Seat { return &Seat{s: s, pid: pid} }
 
-// Domain returns the NUMA domain to which the rank's first thread is bound, or affinity.Anywhere.
-func (seat *Seat) Domain() int { return affinity.Machine().Domain(affinity.OfThread(seat.pid)...) }
+// NumaNode returns the NUMA node to which the rank's first thread is bound, or affinity.Anywhere.
+func (seat *Seat) NumaNode() int { return affinity.Machine().NumaNode(affinity.OfThread(seat.pid)...) }
 
 // Compute says that the rank needs its cores from now on.
 func (seat *Seat) Compute() {
@@ -157,7 +157,7 @@ func describe(machine *affinity.Topology, ids affinity.Cores) *[]core {
 	}
 	var cores []core
 	for _, id := range ids {
-		cores = append(cores, core{id, machine.Domain(id), affinity.Cores{id}.Mask()})
+		cores = append(cores, core{id, machine.NumaNode(id), affinity.Cores{id}.Mask()})
 	}
 	return &cores
 }

@@ -12,8 +12,8 @@ import (
 
 // core is one that the agent shares with a rank.
 type core struct {
-	id, domain int
-	mask       *affinity.Mask
+	id, numaNode int
+	mask         *affinity.Mask
 }
 
 // Crew shares workers out evenly among cores that ranks are using. A step of the job then loses
@@ -30,27 +30,27 @@ type Crew struct {
 // Worker is a goroutine that has joined a crew. While that shares the ranks' cores, it has a thread of its own on one core.
 type Worker struct {
 	crew   *Crew
-	wanted int     // the NUMA domain
+	wanted int     // the NUMA node
 	among  *[]core // nil while the worker runs anywhere
 	core   core
 	used   time.Duration // by its thread, as the meter knows it
 }
 
-// Join makes a worker of the calling goroutine, in a NUMA domain if that has a core to spare.
-func (c *Crew) Join(domain int) *Worker {
-	w := &Worker{crew: c, wanted: domain}
+// Join makes a worker of the calling goroutine, in a NUMA node if that has a core to spare.
+func (c *Crew) Join(numaNode int) *Worker {
+	w := &Worker{crew: c, wanted: numaNode}
 	w.Follow()
 	return w
 }
 
 // book returns the core with the fewest workers, taking turns among equals.
-func (c *Crew) book(cores []core, domain int) core {
+func (c *Crew) book(cores []core, numaNode int) core {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	best := (c.turn + 1) % len(cores)
 	for n := range cores {
 		i := (c.turn + 1 + n) % len(cores)
-		if more := c.present[cores[i].id] - c.present[cores[best].id]; more < 0 || more == 0 && cores[i].domain == domain && cores[best].domain != domain {
+		if more := c.present[cores[i].id] - c.present[cores[best].id]; more < 0 || more == 0 && cores[i].numaNode == numaNode && cores[best].numaNode != numaNode {
 			best = i
 		}
 	}
@@ -89,12 +89,12 @@ func (w *Worker) account() {
 	}
 }
 
-// Domain returns the NUMA domain in which the worker runs.
-func (w *Worker) Domain() int {
+// NumaNode returns the NUMA node in which the worker runs.
+func (w *Worker) NumaNode() int {
 	if w.among == nil {
 		return affinity.Anywhere
 	}
-	return w.core.domain
+	return w.core.numaNode
 }
 
 // Leave comes last.

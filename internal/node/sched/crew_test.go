@@ -12,13 +12,13 @@ import (
 )
 
 func TestACrewFillsCoresEvenlyAndKeepsToADomainWhileItCan(t *testing.T) {
-	cores := []core{{id: 0, domain: 0}, {id: 1, domain: 0}, {id: 2, domain: 1}, {id: 3, domain: 1}}
+	cores := []core{{id: 0, numaNode: 0}, {id: 1, numaNode: 0}, {id: 2, numaNode: 1}, {id: 3, numaNode: 1}}
 	crew := &New().Bursts
-	var domains []int
+	var numaNodes []int
 	for range 8 {
-		domains = append(domains, crew.book(cores, 1).domain)
+		numaNodes = append(numaNodes, crew.book(cores, 1).numaNode)
 	}
-	assert.Equal(t, []int{1, 1, 0, 0, 1, 1, 0, 0}, domains)
+	assert.Equal(t, []int{1, 1, 0, 0, 1, 1, 0, 0}, numaNodes)
 	assert.Equal(t, map[int]int{0: 2, 1: 2, 2: 2, 3: 2}, crew.present)
 }
 

@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/node/affinity"
-	"halyard.example/kedge/internal/node/need"
 )
 
 const (
@@ -37,7 +37,7 @@ type Scheduler struct {
 	Restoring Gate
 	// Diskless is set before any work, on a node that has memory for fewer workers.
 	Diskless bool
-	// Spare is that of need.Job. The node's pool keeps it up to date.
+	// Spare is that of sizing.Job. The node's pool keeps it up to date.
 	Spare atomic.Int64
 
 	pauses  Gate
@@ -76,8 +76,8 @@ func New() *Scheduler {
 func (s *Scheduler) Full() bool { return s.spread.Load() != nil }
 
 // Need describes work on so many bytes, for package need to say how much of it may be under way.
-func (s *Scheduler) Need(bytes int64) need.Job {
-	return need.Job{State: bytes, Diskless: s.Diskless, Spare: s.Spare.Load()}
+func (s *Scheduler) Need(bytes int64) sizing.Job {
+	return sizing.Job{State: bytes, Diskless: s.Diskless, Spare: s.Spare.Load()}
 }
 
 // Width returns how many workers to give a job on so many bytes: at most one for each of the agent's cores, which include those of ranks that wait.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
@@ -121,7 +121,7 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	}
 	d.period, d.last = d.pace.Next(used), time.Now()
 	growth *= d.period.Seconds()
-	window := min(most, max(need.LeastWindow, int64(d.lately), int64(2*float64(moved)*max(1, growth))))
+	window := min(most, max(sizing.LeastWindow, int64(d.lately), int64(2*float64(moved)*max(1, growth))))
 	if progress.Stride > 0 {
 		window = min(most, max(window, int64(d.lately*(1-kept)*float64(strideTime)/float64(elapsed))))
 	}

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/node/need"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 )
 
 // leanBytes is what a lean pool's buffers keep to, for ranks that protect state bytes.
-func leanBytes(state int64) int64 { return need.Of(need.Job{State: state}).Buffers }
+func leanBytes(state int64) int64 { return sizing.Of(sizing.Job{State: state}).Buffers }
 
 // Shortage is an ErrFull for which the system's limit is to blame, and not the cap.
 type Shortage struct{ Memory }
@@ -73,7 +73,7 @@ func (b *budget) margin() int64 {
 	if b.alone() {
 		return ownMargin + b.system.Limit/256
 	}
-	return need.Margin(b.system.Limit)
+	return sizing.Margin(b.system.Limit)
 }
 
 func (b *budget) alone() bool {
@@ -135,7 +135,7 @@ func (p *Pool) target() int64 {
 
 // affordsSecond reports whether a second set of buffers for so much state would leave the copies their room, even if nothing compresses.
 func (p *Pool) affordsSecond(state int64) bool {
-	return 2*state <= p.target() && (!p.job.Diskless || state+need.Of(p.job).Buffers <= p.affordable())
+	return 2*state <= p.target() && (!p.job.Diskless || state+sizing.Of(p.job).Buffers <= p.affordable())
 }
 
 // whyFull explains why there is no room under ceiling, where the cap would allow limit.

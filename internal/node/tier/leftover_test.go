@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/node/affinity"
-	"halyard.example/kedge/internal/node/need"
 )
 
 func TestOnlyACallGivesADisklessPoolWhatTheRanksHaveFreed(t *testing.T) {
@@ -16,11 +16,11 @@ func TestOnlyACallGivesADisklessPoolWhatTheRanksHaveFreed(t *testing.T) {
 	m := newMachine(p, 1<<30)
 	ranks := func(claims map[uint32]Claim, bytes int64) {
 		p.Claim(claims)
-		p.Expect(need.Job{Diskless: true})
+		p.Expect(sizing.Job{Diskless: true})
 		m.job.Store(bytes)
 		_, _ = p.review()
 	}
-	one, most := map[uint32]Claim{0: {large, affinity.Anywhere}}, 1<<30-need.Margin(1<<30)-large
+	one, most := map[uint32]Claim{0: {large, affinity.Anywhere}}, 1<<30-sizing.Margin(1<<30)-large
 	ranks(one, most/2)
 	p.AllCalled()
 	buffer := snapshot(t, p, 1)

@@ -17,7 +17,7 @@ type Loan struct {
 
 // Add lends what is left of a buffer in which these chunks lie, each at the start of its place.
 func (l *Loan) Add(b *Buffer, chunks []bundle.Sealed) {
-	l.buffers = append(l.buffers, b.Pin())
+	l.buffers = append(l.buffers, b.Retain())
 	for i, chunk := range chunks {
 		start := i * bundle.ChunkBytes
 		if rest := b.data[start+len(chunk.Bytes()) : min(len(b.data), start+bundle.ChunkBytes)]; len(rest) >= Block {

@@ -84,7 +84,7 @@ func TestALoanIsRepaidToTheByte(t *testing.T) {
 func TestACopyTakesThePlaceOfANewerBufferThatIsIdle(t *testing.T) {
 	p := NewPool(20*Block, noop)
 	defer p.Close()
-	p.Claim(map[uint32]Claim{0: {Bytes: 8 * Block, Domain: affinity.Anywhere}})
+	p.Claim(map[uint32]Claim{0: {Bytes: 8 * Block, NumaNode: affinity.Anywhere}})
 	lender, err := p.Take(0, 8*Block)
 	require.NoError(t, err)
 	defer lender.Release()

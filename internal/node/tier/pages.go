@@ -125,7 +125,7 @@ func (a *allocator) makeWay() {
 }
 
 // add queues t, or moves it ahead.
-func (a *allocator) add(t *touching, domain, need int) {
+func (a *allocator) add(t *touching, numaNode, need int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
@@ -139,7 +139,7 @@ func (a *allocator) add(t *touching, domain, need int) {
 	slices.SortStableFunc(a.queue, func(x, y *touching) int { return cmp.Compare(x.need, y.need) })
 	for more := len(t.pieces); more > 0 && a.workers < runtime.NumCPU(); more-- {
 		a.workers++
-		go a.work(domain)
+		go a.work(numaNode)
 	}
 }
 
@@ -148,8 +148,8 @@ func (a *allocator) repeat(count int64, stock func() error) {
 	a.add(newTouching(max(0, count), 1, func(_, _ int64) error { return stock() }, func() {}), affinity.Anywhere, needLater)
 }
 
-func (a *allocator) work(domain int) {
-	w := a.crew.Join(domain)
+func (a *allocator) work(numaNode int) {
+	w := a.crew.Join(numaNode)
 	defer w.Leave()
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"sync"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/codec"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/sched"
 )
 
@@ -30,8 +30,8 @@ type Key struct {
 
 // Claim is a rank's need of a buffer.
 type Claim struct {
-	Bytes  int64
-	Domain int // its NUMA domain, or affinity.Anywhere
+	Bytes    int64
+	NumaNode int // its NUMA node, or affinity.Anywhere
 }
 
 // Pool is a node's memory: the buffers that its ranks' shards pass through, and the copies that it keeps with no disk.
@@ -47,8 +47,8 @@ type Pool struct {
 
 	mu                sync.Mutex
 	capacity, lists   int64
-	expected          int64    // see ExpectRestore
-	job               need.Job // without its lists
+	expected          int64      // see ExpectRestore
+	job               sizing.Job // without its lists
 	slabs             []*slab
 	byKey             map[Key]*slab
 	lastID, lastTaken uint64
@@ -139,8 +139,8 @@ func (p *Pool) pin(s *slab) *Buffer {
 	return p.view(s)
 }
 
-// Pin returns a second pin on the buffer.
-func (b *Buffer) Pin() *Buffer {
+// Retain returns a second reference to the buffer.
+func (b *Buffer) Retain() *Buffer {
 	b.pool.mu.Lock()
 	defer b.pool.mu.Unlock()
 	return b.pool.pin(b.slab)
@@ -283,7 +283,7 @@ func (p *Pool) Claim(claims map[uint32]Claim) {
 }
 
 // Expect sets aside the part of the cap that the job needs for other things than buffers and copies.
-func (p *Pool) Expect(job need.Job) { p.reconsider(func() { p.job = job }) }
+func (p *Pool) Expect(job sizing.Job) { p.reconsider(func() { p.job = job }) }
 
 // SetAside keeps so much more of the cap for the lists of regions, in place of what they had before.
 func (p *Pool) SetAside(lists int64) { p.reconsider(func() { p.lists = lists }) }

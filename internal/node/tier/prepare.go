@@ -41,7 +41,7 @@ func (p *Pool) Prepare(rank uint32, bytes int64) (buffers []*Buffer, release fun
 				continue
 			}
 		}
-		p.pages.add(s.touched, s.domain, need)
+		p.pages.add(s.touched, s.numaNode, need)
 		if s.key == (Key{}) {
 			need = needLater
 		}

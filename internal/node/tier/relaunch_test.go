@@ -25,7 +25,7 @@ func TestBuffersOutlastARelaunch(t *testing.T) {
 		}
 		_, _ = p.review()
 	}
-	claim := Claim{Bytes: bytes, Domain: affinity.Anywhere}
+	claim := Claim{Bytes: bytes, NumaNode: affinity.Anywhere}
 	p.Claim(map[uint32]Claim{0: claim, 1: claim})
 	save(0, 1, 0, 1)
 	p.Claim(map[uint32]Claim{0: claim})

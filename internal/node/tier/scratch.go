@@ -57,7 +57,7 @@ type Rooms struct {
 type room struct {
 	memory []byte
 	unmap  func()
-	core   uint32 // that last took it, and so has it in its cache and its NUMA domain
+	core   uint32 // that last took it, and so has it in its cache and its NUMA node
 }
 
 // Scratch is the function of that name, with a grant. Work that has begun must be able to end, so the cap never refuses it.

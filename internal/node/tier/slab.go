@@ -45,11 +45,11 @@ type slab struct {
 	touched *touching
 	offer   atomic.Pointer[Ticket] // through which a rank may take it without asking
 
-	rank    uint32 // the last to use it
-	domain  int    // in which its pages were asked for
-	staged  bool   // it was last taken for a restore
-	guessed bool   // by StageAhead, and no rank has restored from it in place
-	taken   uint64 // when, by the pool's count
+	rank     uint32 // the last to use it
+	numaNode int    // in which its pages were asked for
+	staged   bool   // it was last taken for a restore
+	guessed  bool   // by StageAhead, and no rank has restored from it in place
+	taken    uint64 // when, by the pool's count
 	contents
 	pins  int // while pinned it keeps its contents and address
 	holds int // while held it is neither shrunk nor closed
@@ -77,7 +77,7 @@ func (s *slab) allocated() int64 {
 }
 
 // resize keeps the contents. New pages are yet to be allocated.
-func (s *slab) resize(size int64, id uint64, domain int, allocated func()) error {
+func (s *slab) resize(size int64, id uint64, numaNode int, allocated func()) error {
 	s.mapped.Lock()
 	defer s.mapped.Unlock()
 	s.moving.Lock()
@@ -95,7 +95,7 @@ func (s *slab) resize(size int64, id uint64, domain int, allocated func()) error
 	}
 	s.unmap()
 	s.grant.resize(size)
-	prefer(data, domain)
+	prefer(data, numaNode)
 	var t *touching
 	t = newTouching(size, pieceBytes, func(from, to int64) error {
 		s.mapped.RLock()
@@ -105,18 +105,18 @@ func (s *slab) resize(size int64, id uint64, domain int, allocated func()) error
 		}
 		return s.allocate(from, to)
 	}, allocated)
-	s.data, s.unmap, s.id, s.domain, s.touched = data, unmap, id, domain, t
+	s.data, s.unmap, s.id, s.numaNode, s.touched = data, unmap, id, numaNode, t
 	return nil
 }
 
-// prefer asks for a memfd's new pages in a NUMA domain, whichever thread or process touches them. See mbind(2).
-func prefer(data []byte, domain int) {
+// prefer asks for a memfd's new pages in a NUMA node, whichever thread or process touches them. See mbind(2).
+func prefer(data []byte, numaNode int) {
 	const preferred = 1
-	var domains unix.CPUSet // a mask of the same form
-	if domain != affinity.Anywhere {
-		domains.Set(domain)
+	var numaNodes unix.CPUSet // a mask of the same form
+	if numaNode != affinity.Anywhere {
+		numaNodes.Set(numaNode)
 		_, _, _ = unix.Syscall6(unix.SYS_MBIND, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), preferred,
-			uintptr(unsafe.Pointer(&domains)), 8*unsafe.Sizeof(domains), 0)
+			uintptr(unsafe.Pointer(&numaNodes)), 8*unsafe.Sizeof(numaNodes), 0)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/node/need"
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/node/sched"
 )
 
@@ -17,9 +17,9 @@ func TestASmallDisklessStateGetsWorkersWhileMemoryIsPlentiful(t *testing.T) {
 	p := Limits{Bytes: limit}.NewPool(s, noop)
 	t.Cleanup(p.Close)
 	m := newMachine(p, limit)
-	p.Expect(need.Job{State: state, Keep: 1, Copies: 2, Diskless: true})
+	p.Expect(sizing.Job{State: state, Keep: 1, Copies: 2, Diskless: true})
 	_, _ = p.review()
-	assert.Equal(t, need.Job{State: state}.Workers(), s.Need(state).Workers())
+	assert.Equal(t, sizing.Job{State: state}.Workers(), s.Need(state).Workers())
 	assert.True(t, p.Need().HasRings())
 	_, release, err := p.Rooms.Take()
 	require.NoError(t, err)

@@ -109,7 +109,7 @@ func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 		return nil, err
 	}
 	s.rank = rank
-	p.pages.add(s.touched, s.domain, needNow)
+	p.pages.add(s.touched, s.numaNode, needNow)
 	b := p.pin(s)
 	p.noteTaken(s, staged)
 	return b, nil
@@ -171,15 +171,15 @@ func (p *Pool) fit(s *slab, rank uint32, size int64) (*slab, error) {
 	} else if ample := Round(size + size/32); s.size() < size && s.size() > size-size/16 && size >= slowToMap && p.used()+ample-s.size() <= p.lasting() {
 		size = ample // for a state that creeps up
 	}
-	domain := affinity.Anywhere
+	numaNode := affinity.Anywhere
 	if claim, here := p.claims[rank]; here {
-		domain = claim.Domain
+		numaNode = claim.NumaNode
 	}
 	p.lastID++
 	p.budget.wake()
 	p.pages.makeWay()
 	defer p.pages.makeWay()
-	if err := s.resize(size, p.lastID, domain, p.freed); err != nil {
+	if err := s.resize(size, p.lastID, numaNode, p.freed); err != nil {
 		if s.holds == 0 {
 			p.remove(s)
 		}

@@ -29,7 +29,7 @@ func (p *Pool) OpenWindow(key Key, bytes int64) *Window {
 		return nil
 	}
 	p.lastID++
-	if own.resize(bytes, p.lastID, s.domain, func() {}) != nil {
+	if own.resize(bytes, p.lastID, s.numaNode, func() {}) != nil {
 		own.close(false)
 		return nil
 	}

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/mtls"
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/need"
 )
 
 // maxIdle bounds the connections kept for reuse, over all peers: one for each core, to each of two partners.
@@ -28,7 +28,7 @@ const maxCalls = 1 << 15
 type Client struct {
 	// Wire and Need may be set before the first call.
 	Wire Wire
-	Need func() need.Job // the node's
+	Need func() sizing.Job // the node's
 
 	config *tls.Config
 	log    *slog.Logger
@@ -42,7 +42,7 @@ type Client struct {
 
 // NewClient returns a client with no connections.
 func NewClient(config *tls.Config, log *slog.Logger) *Client {
-	return &Client{Need: func() need.Job { return need.Job{} }, config: config, log: log, routes: map[string]*route{}}
+	return &Client{Need: func() sizing.Job { return sizing.Job{} }, config: config, log: log, routes: map[string]*route{}}
 }
 
 // Close closes the idle connections.

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -17,7 +17,7 @@ const (
 	// echoBytes are sent between two requests for an echo.
 	echoBytes = 3 * bundle.ChunkBytes / 4
 	// A client has rings for the streams of one free core. More cores fill a link without them.
-	maxRings = need.Rings / ringBytes
+	maxRings = sizing.Rings / ringBytes
 	// ringAfter is what a stream sends before it takes a ring, whose pages cost as much as copying that.
 	ringAfter     = 32 << 20
 	ringPipeBytes = 1 << 20

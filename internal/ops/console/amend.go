@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/control/rpc"
@@ -14,7 +15,6 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/stored"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
 )
 
 // amend has the leader carry out a pin, an unpin, a rollback, a reset or a new rule. With no agents, it does so on the store alone.

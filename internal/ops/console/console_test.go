@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"halyard.example/kedge/internal/control/health"
+	"halyard.example/kedge/internal/control/health/healthtest"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/health"
-	"halyard.example/kedge/internal/ops/health/healthtest"
 )
 
 const screenHeight = 30

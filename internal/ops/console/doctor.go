@@ -7,8 +7,8 @@ import (
 	"fmt"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/ops/doctor"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 // Doctor checks this node and the store, if o names one. It fails if any check does.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -20,10 +20,10 @@ func TestAgentsHaveEndedOnlyIfKedgeRunSaysSoAndNoneListens(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, ledger.Append(ctx, st, &pb.Ledger{Number: 1, Epoch: 1, Claimant: agent.Addr().String()}))
 
-	require.NoError(t, notice.Post(ctx, st, nil, notice.Finished, ""))
+	require.NoError(t, jobstate.Post(ctx, st, nil, jobstate.Finished, ""))
 	require.False(t, agentsEnded(ctx, st))
 	require.NoError(t, agent.Close())
 	require.True(t, agentsEnded(ctx, st))
-	require.NoError(t, notice.Post(ctx, st, nil, notice.Waiting, ""))
+	require.NoError(t, jobstate.Post(ctx, st, nil, jobstate.Waiting, ""))
 	require.False(t, agentsEnded(ctx, st))
 }

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/health"
 	"halyard.example/kedge/internal/ops/plainjson"
 )
 

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 
+	"halyard.example/kedge/internal/control/health"
+	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/health"
-	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -23,14 +23,14 @@ func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
 	if run := s.GetRun(); run.GetConnected() > 0 && !run.Failed && !run.Ended {
 		return s, nil
 	}
-	told, unread := notice.Read(ctx, c.client.Store())
+	told, unread := jobstate.Read(ctx, c.client.Store())
 	if unread == nil {
 		c.told.Store(told)
-	} else if last := notice.Current(c.told.Load(), s); health.Halted(last.GetState()) {
+	} else if last := jobstate.Current(c.told.Load(), s); health.Halted(last.GetState()) {
 		told = last // a store that fails must not clear an alert
 	}
 	if err == nil {
-		if s.Notice = notice.Current(told, s); told == nil && unread != nil {
+		if s.Notice = jobstate.Current(told, s); told == nil && unread != nil {
 			s.Notice = &pb.Notice{State: health.Unknown, Reason: unread.Error()}
 		}
 		return s, nil
@@ -38,7 +38,7 @@ func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
 	// A store that fails shows in the error of the look.
 	silence := &health.Silence{Cause: err, Notice: told}
 	if entry, unread := ledger.Read(ctx, c.client.Store()); unread == nil {
-		silence.Timesheet = notice.Timesheet(ctx, c.client.Store(), entry)
+		silence.Timesheet = jobstate.Timesheet(ctx, c.client.Store(), entry)
 		silence.Store, _ = ledger.ReadView(ctx, c.client.Store())
 	}
 	if told == nil && silence.Timesheet == nil && !ledger.HasSaved(silence.Store.Ledger) {

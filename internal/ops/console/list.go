@@ -10,8 +10,8 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/health"
 	"halyard.example/kedge/internal/ops/plainjson"
 	"halyard.example/kedge/internal/ops/stored"
 )

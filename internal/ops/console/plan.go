@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/ops/plainjson"
 )
 

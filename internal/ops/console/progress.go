@@ -11,8 +11,8 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/control/rpc"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 // progress is how far some work has come. With no total, only its name is known.

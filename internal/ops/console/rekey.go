@@ -5,11 +5,11 @@ import (
 	"errors"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/ledger"
-	"halyard.example/kedge/internal/store/creds"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 // Rekey makes this machine's key the cluster's, for a store in a bucket whose agents have ended.

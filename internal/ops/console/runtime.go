@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/ops/health"
+	"halyard.example/kedge/internal/control/health"
 )
 
 // addRuntime tells what the whole job has lost. What that leaves out is said if there is room.

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/control/health"
+	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/health"
-	"halyard.example/kedge/internal/ops/notice"
 )
 
 // The status screen has a fixed budget, whatever the size of the cluster.
@@ -107,7 +107,7 @@ func describeDrain(d *pb.DrainStatus, stalledMs int64) string {
 
 func describeRun(s *pb.Status, m *health.Summary) string {
 	run := s.Run
-	if m.State == notice.Finished || m.State == notice.Stopped {
+	if m.State == jobstate.Finished || m.State == jobstate.Stopped {
 		return "none: " + health.Told(s.Notice, s.NowUnixMs)
 	} else if !m.Running {
 		return "none is going on"

@@ -10,9 +10,9 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/health"
 	"halyard.example/kedge/internal/ops/plainjson"
 	"halyard.example/kedge/internal/ops/stored"
 	"halyard.example/kedge/internal/store"

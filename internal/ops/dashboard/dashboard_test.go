@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/health/healthtest"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/health/healthtest"
 	"halyard.example/kedge/test/testenv"
 )
 

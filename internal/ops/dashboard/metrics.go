@@ -5,9 +5,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/timesheet"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 // skipCauses start at zero, or increase() would miss the first skip of each.

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/control/health"
+	"halyard.example/kedge/internal/control/health/healthtest"
+	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/health"
-	"halyard.example/kedge/internal/ops/health/healthtest"
-	"halyard.example/kedge/internal/ops/notice"
 )
 
 // Expressions for what the page shows.
@@ -65,7 +65,7 @@ func TestThePageSaysWhyItHasNothingToShow(t *testing.T) {
 	b.await(problems, "no leader answers")
 	b.open(serve(t, &pb.Status{}) + "/#" + token)
 	b.await("document.body?.textContent", "None yet.")
-	for state, want := range map[string]string{notice.GaveUp: "critical", notice.Finished: "finished"} {
+	for state, want := range map[string]string{jobstate.GaveUp: "critical", jobstate.Finished: "finished"} {
 		b.open(serveLook(t, func(context.Context) (*pb.Status, error) {
 			return nil, &health.Silence{Cause: errors.New("no leader answers"), Notice: &pb.Notice{State: state}}
 		}) + "/#" + token)

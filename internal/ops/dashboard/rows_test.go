@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/control/health"
+	"halyard.example/kedge/internal/control/health/healthtest"
+	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/health"
-	"halyard.example/kedge/internal/ops/health/healthtest"
-	"halyard.example/kedge/internal/ops/notice"
 )
 
 const (
@@ -35,7 +35,7 @@ func TestTheWholeJobsLossShowsInANewEpochAndAfterTheEnd(t *testing.T) {
 	t.Parallel()
 	newEpoch := serve(t, &pb.Status{Epoch: 7, NowUnixMs: healthtest.Now, Timesheet: longJob()})
 	ended := serveLook(t, func(context.Context) (*pb.Status, error) {
-		return nil, &health.Silence{Cause: errors.New("no leader answers"), Notice: &pb.Notice{State: notice.Finished}, Timesheet: longJob()}
+		return nil, &health.Silence{Cause: errors.New("no leader answers"), Notice: &pb.Notice{State: jobstate.Finished}, Timesheet: longJob()}
 	})
 	b := browse(t, "about:blank")
 	for want, url := range map[string]string{"ok": newEpoch, "finished": ended} {

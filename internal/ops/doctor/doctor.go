@@ -11,10 +11,10 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/sizing"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/format/ledger"
-	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/node/agent"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
 )
@@ -33,16 +33,16 @@ type Config struct {
 }
 
 // room is what the agent needs with a rank on each core, or nothing if the state is unknown.
-func (c Config) room() need.Room {
+func (c Config) room() sizing.Room {
 	if c.State == 0 {
-		return need.Room{}
+		return sizing.Room{}
 	}
-	return need.Of(c.job())
+	return sizing.Of(c.job())
 }
 
-func (c Config) job() need.Job {
+func (c Config) job() sizing.Job {
 	defaults := agent.Defaults()
-	return need.Job{
+	return sizing.Job{
 		State: c.State, Ranks: runtime.GOMAXPROCS(0), Keep: cmp.Or(c.Keep, defaults.Keep), Copies: cmp.Or(c.Copies, defaults.Copies), Diskless: c.Diskless, Ratio: c.Compression,
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/ops/health"
+	"halyard.example/kedge/internal/control/health"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"runtime"
 
 	"halyard.example/kedge/internal/base/rlimit"
-	"halyard.example/kedge/internal/node/need"
+	"halyard.example/kedge/internal/base/sizing"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 func (c Config) limits() (findings []Finding) {
 	ranks := int64(runtime.GOMAXPROCS(0))
 	threads, buffers := ranks+32, c.room().Buffers
-	private := need.Working + threads*threadStack
+	private := sizing.Working + threads*threadStack
 	space := runtimeSpace + private + buffers + ranks*tableBytes
 	if c.Diskless {
 		private += buffers
@@ -32,7 +32,7 @@ func (c Config) limits() (findings []Finding) {
 	}{
 		{rlimit.AddressSpace, space, "the agent, which maps every rank's buffers,"},
 		{rlimit.Data, private, "the agent"},
-		{rlimit.FileSize, max(tableBytes, need.Job{State: c.State, Ranks: int(ranks), Copies: 1}.Checkpoint()), "a node's checkpoint"},
+		{rlimit.FileSize, max(tableBytes, sizing.Job{State: c.State, Ranks: int(ranks), Copies: 1}.Checkpoint()), "a node's checkpoint"},
 		{rlimit.OpenFiles, 64 + 8*ranks + 2*int64(c.Nodes), "the agent that leads"},
 		{rlimit.Processes, 2*threads + 5*ranks, "the job, with Kedge's threads,"},
 	} {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"halyard.example/kedge/internal/base/medium"
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -46,17 +46,17 @@ func (c Config) judgeMemory(m tier.Memory, staging string) Finding {
 
 // left is the --memory that the model leaves a diskless agent. It goes by what is free, since such a node has its system's files in memory.
 func (c Config) left(m tier.Memory) int64 {
-	return max(0, m.Free-c.model()-need.Margin(m.Limit)-c.room().Beside)
+	return max(0, m.Free-c.model()-sizing.Margin(m.Limit)-c.room().Beside)
 }
 
 // buffers is what a diskless agent would use of that.
 func (c Config) buffers(m tier.Memory) int64 { return min(c.left(m), cmp.Or(c.Memory, c.left(m))) }
 
-var modeText = map[need.Mode]string{
-	need.EveryCall:     "every call is saved in two domains",
-	need.BetweenDrains: "calls are saved in two domains, but skipped while a drain outlasts the interval",
-	need.ThroughStore:  "the job saves through the store, so each save takes a whole drain",
-	need.Never:         "no snapshot fits",
+var modeText = map[sizing.Mode]string{
+	sizing.EveryCall:     "every call is saved in two domains",
+	sizing.BetweenDrains: "calls are saved in two domains, but skipped while a drain outlasts the interval",
+	sizing.ThroughStore:  "the job saves through the store, so each save takes a whole drain",
+	sizing.Never:         "no snapshot fits",
 }
 
 // judgeDiskless says which mode the node gets, and what would give it the best.
@@ -68,7 +68,7 @@ func (c Config) judgeDiskless(m tier.Memory, stagesInMemory bool) Finding {
 		return fmt.Sprintf("%v (%.2f states)", units.Size(bytes), float64(bytes)/float64(c.State))
 	}
 	f := ok(memoryCheck, "the agent can have %s, and with %s %s", states(buffers), flags(job), modeText[mode])
-	if mode == need.EveryCall {
+	if mode == sizing.EveryCall {
 		f.Detail += ", which takes " + states(job.Least(mode))
 		if files := job.Mode(min(buffers, c.left(m)-c.State)); stagesInMemory && files != mode {
 			f.Detail += "; if the job checkpoints files, they take one state more, and then " + modeText[files]
@@ -76,22 +76,22 @@ func (c Config) judgeDiskless(m tier.Memory, stagesInMemory bool) Finding {
 		return f
 	}
 	f.Result, f.Fix = Warn, moreMemory
-	if mode == need.Never {
+	if mode == sizing.Never {
 		f.Result = Fail
-		f.Detail += "; saving through the store takes " + states(job.Least(need.ThroughStore))
+		f.Detail += "; saving through the store takes " + states(job.Least(sizing.ThroughStore))
 	}
-	f.Detail += "; saving every call in two domains takes " + states(job.Least(need.EveryCall))
+	f.Detail += "; saving every call in two domains takes " + states(job.Least(sizing.EveryCall))
 	lean := job
 	lean.Keep, lean.Copies = 1, 2
 	if best := lean.Mode(c.left(m)); best < mode {
 		f.Fix = fmt.Sprintf("give the agents %s and no --memory: then %s", flags(lean), modeText[best])
-	} else if job.Ratio <= 1 && mode != need.Never {
+	} else if job.Ratio <= 1 && mode != sizing.Never {
 		f.Fix = "if the state compresses, give doctor --compression; or else " + moreMemory
 	}
 	return f
 }
 
-func flags(j need.Job) string {
+func flags(j sizing.Job) string {
 	text := fmt.Sprint("--diskless --keep ", j.Keep)
 	if j.Copies != 2 {
 		text += fmt.Sprint(" --copies ", j.Copies)

@@ -5,9 +5,9 @@ import (
 	"os"
 	"strings"
 
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/fabric"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 const networkCheck = "network"

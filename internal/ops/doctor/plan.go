@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"strings"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/ops/plan"
 )
@@ -63,7 +63,7 @@ func (c Config) planCommand(findings []Finding, m tier.Memory) Finding {
 	}
 	if c.Diskless {
 		command += fmt.Sprint(" --diskless --keep ", c.job().Keep)
-		if c.State > 0 && c.job().Mode(c.buffers(m)) != need.Never {
+		if c.State > 0 && c.job().Mode(c.buffers(m)) != sizing.Never {
 			command += fmt.Sprint(" --memory ", c.buffers(m))
 		}
 	}

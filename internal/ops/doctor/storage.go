@@ -21,12 +21,12 @@ import (
 	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/control/creds"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 const (

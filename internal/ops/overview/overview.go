@@ -13,12 +13,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/control/health"
+	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/launch/ensemble"
-	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/ops/console"
-	"halyard.example/kedge/internal/ops/health"
-	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/ops/stored"
 	"halyard.example/kedge/internal/store"
 )
@@ -105,7 +105,7 @@ func (m *Member) askStore(ctx context.Context) error {
 		return err
 	}
 	defer st.Close()
-	told, err := notice.Read(ctx, st)
+	told, err := jobstate.Read(ctx, st)
 	if err != nil {
 		return err
 	} else if m.State == ensemble.Died {

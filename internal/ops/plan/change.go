@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"halyard.example/kedge/internal/node/need"
+	"halyard.example/kedge/internal/base/sizing"
 )
 
 // Change is how a job gets from one allocation to the next. It is the value of a flag.
@@ -35,7 +35,7 @@ func (c *Change) Set(text string) error {
 
 // skipsStore reports whether a change waits for neither a drain nor a read.
 func (c Config) skipsStore() bool {
-	return (c.Change == HandOver || c.Change == SameNodes) && c.mode() != need.ThroughStore
+	return (c.Change == HandOver || c.Change == SameNodes) && c.mode() != sizing.ThroughStore
 }
 
 // stopAfter is the seconds from an allocation's start until its job takes its last checkpoint.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/retention"
-	"halyard.example/kedge/internal/node/need"
 )
 
 // maxEvents bounds the checkpoints of one simulated run, and its failures.
@@ -73,8 +73,8 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--change same-nodes needs the nodes' disks, so leave out --diskless")
 	case c.Memory != 0 && !c.Diskless:
 		return errcode.New(errcode.Invalid, "--memory changes the plan only with --diskless")
-	case c.mode() == need.Never:
-		return errcode.New(errcode.Invalid, "--memory cannot hold one snapshot; give %v or more", units.Size(c.job().Least(need.ThroughStore)))
+	case c.mode() == sizing.Never:
+		return errcode.New(errcode.Invalid, "--memory cannot hold one snapshot; give %v or more", units.Size(c.job().Least(sizing.ThroughStore)))
 	case c.Allocation > 0 && c.skipsStore() && c.stopAfter() < c.resumeTime(c.fetchTime())+c.Interval.Seconds():
 		return errcode.New(errcode.Invalid, "an allocation of %v leaves no time to work between a relaunch and its end", c.Allocation)
 	case c.Allocation > 0 && !c.skipsStore() && c.Allocation.Seconds() < c.drainTime()+c.durableAfter()+c.saveTime()+c.Relaunch.Seconds()+c.Interval.Seconds():
@@ -84,17 +84,17 @@ func (c Config) validate() error {
 }
 
 // job is one node's part, as far as its room goes.
-func (c Config) job() need.Job {
-	job := need.Job{State: c.State, Keep: c.Keep, Copies: c.Copies, Diskless: c.Diskless, Ratio: c.Compression}
+func (c Config) job() sizing.Job {
+	job := sizing.Job{State: c.State, Keep: c.Keep, Copies: c.Copies, Diskless: c.Diskless, Ratio: c.Compression}
 	if c.Node != nil {
 		job.Ranks = c.Node.Cores
 	}
 	return job
 }
 
-func (c Config) mode() need.Mode {
+func (c Config) mode() sizing.Mode {
 	if c.Memory == 0 {
-		return need.EveryCall
+		return sizing.EveryCall
 	}
 	return c.job().Mode(c.Memory)
 }
@@ -113,7 +113,7 @@ func (c Config) moveTime(bytes float64) float64 {
 
 // saveTime is the seconds from a call until it is saved.
 func (c Config) saveTime() float64 {
-	if c.mode() == need.ThroughStore {
+	if c.mode() == sizing.ThroughStore {
 		return float64(c.State)/float64(c.MemoryRate) + c.drainTime()
 	}
 	if c.Node == nil {
@@ -140,7 +140,7 @@ func (c Config) drainTime() float64 { return c.storeTime(c.Nodes) }
 
 // durableAfter is the seconds from the start of a saved checkpoint's turn at the store until it is durable.
 func (c Config) durableAfter() float64 {
-	if c.mode() == need.ThroughStore {
+	if c.mode() == sizing.ThroughStore {
 		return 0
 	}
 	return c.drainTime()

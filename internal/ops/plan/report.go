@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/node/need"
 )
 
 // Lost is runtime lost, in percent of the real time.
@@ -156,11 +156,11 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 		busiest = max(busiest, len(bundles))
 	}
 	job := c.job()
-	job.Keep, job.Copies = max(c.Keep, local-need.Passing), busiest
-	room := need.Of(job)
+	job.Keep, job.Copies = max(c.Keep, local-sizing.Passing), busiest
+	room := sizing.Of(job)
 	if mode := c.mode(); c.Diskless {
-		if local < job.Keep+need.Passing { // no call came while a drain held a checkpoint of its own
-			mode = max(mode, need.BetweenDrains)
+		if local < job.Keep+sizing.Passing { // no call came while a drain held a checkpoint of its own
+			mode = max(mode, sizing.BetweenDrains)
 		}
 		room.Buffers = job.Least(mode)
 	}

@@ -8,11 +8,11 @@ import (
 	"strconv"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
-	"halyard.example/kedge/internal/node/need"
 )
 
 // After enoughFailures, the share of time lost so far is that of the whole run.
@@ -155,7 +155,7 @@ func (r *run) advance(to float64) {
 func (r *run) block(seconds float64, blame *float64) { r.blocked, r.blame = r.now+seconds, blame }
 
 func (r *run) call() {
-	if r.sinceCall = r.work; r.attempt != nil || r.mode() == need.BetweenDrains && r.cat.Find(r.cat.Drain.Id).Thinned() {
+	if r.sinceCall = r.work; r.attempt != nil || r.mode() == sizing.BetweenDrains && r.cat.Find(r.cat.Drain.Id).SingleCopy() {
 		r.skipped++
 		return
 	}
@@ -201,7 +201,7 @@ func (r *run) tend() {
 		delete(r.known, id)
 	}
 	for id, local := range kept.Local {
-		if !local || r.mode() == need.ThroughStore && r.cat.Find(id).Durable() {
+		if !local || r.mode() == sizing.ThroughStore && r.cat.Find(id).Durable() {
 			r.known[id].freed, r.known[id].staged = true, false
 		}
 	}
@@ -236,7 +236,7 @@ func (r *run) fail(first, count int) {
 	}
 	for id, k := range r.known {
 		if !k.freed || k.staged {
-			r.destroy(k, k.staged || r.cat.Find(id).Thinned(), first, min(first+count, r.Nodes))
+			r.destroy(k, k.staged || r.cat.Find(id).SingleCopy(), first, min(first+count, r.Nodes))
 		}
 	}
 	chosen, passed := r.cat.Choose(r.whole)

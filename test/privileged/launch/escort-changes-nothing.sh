@@ -1,5 +1,5 @@
 #!/bin/bash
-# `kedge run` has srun start each task through `kedge escort`. Each srun below is run by itself, and then under `kedge run`.
+# `kedge run` has srun start each task through `kedge sigwatch`. Each srun below is run by itself, and then under `kedge run`.
 # Wrong: a task's name, arguments, signals, limits, descriptors or status differ, or a program that signals its own group is not called finished.
 # Right: all are the same. CONTROL=1 changes nothing.
 # Needs: slurm-wlm munge iproute2 util-linux procps.

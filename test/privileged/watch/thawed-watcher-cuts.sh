@@ -18,7 +18,7 @@ func main() {
 }
 M
 (cd "$ROOT" && go build -o "$T/verb" "$T/verb.go") || no_setup "go"
-PREPARE=$(awk '/verb = iota/ { first = NR } $1 == "prepare" { print NR - first; exit }' "$ROOT/internal/launch/watched/wire.go")
+PREPARE=$(awk '/verb = iota/ { first = NR } $1 == "prepare" { print NR - first; exit }' "$ROOT/internal/adapt/watched/wire.go")
 export PREPARE
 cat > ../tap <<'M'
 while IFS= read -r order; do

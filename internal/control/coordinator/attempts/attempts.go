@@ -9,27 +9,27 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/roles"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/term"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
 
 // Attempts takes the current run's calls as far as their saves.
 type Attempts struct {
-	cat     catalog.Catalog
-	term    *term.Term
-	fleet   *fleet.Fleet
-	roles   *roles.Roles
-	copies  *copies.Copies
-	witness *witness.Witness
-	runs    *runs.Runs
-	work    *storework.Work
+	cat       catalog.Catalog
+	term      *term.Term
+	fleet     *fleet.Fleet
+	roles     *roles.Roles
+	copies    *copies.Copies
+	confirmer *confirm.Confirmer
+	runs      *runs.Runs
+	work      *storework.Work
 
 	calls
 	memoryState
@@ -43,10 +43,10 @@ type Attempts struct {
 }
 
 // New returns the Attempts of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, wk *storework.Work) *Attempts {
+func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *confirm.Confirmer, ru *runs.Runs, wk *storework.Work) *Attempts {
 	at := &Attempts{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro,
-		copies: cp, witness: wi, runs: ru, work: wk,
+		copies: cp, confirmer: wi, runs: ru, work: wk,
 	}
 	at.term.ForEachRun(func() {
 		at.calls = calls{timelines: map[uint64]*timeline{}, missed: map[uint64]bool{}, crawls: map[*fleet.Node]crawl{}, paces: paces{}}

@@ -58,7 +58,7 @@ func (at *Attempts) stepAttempts(room Room) {
 		}
 	}
 	at.settleForgotten(run)
-	unsaved := at.witness.FirstUnsavedSeq()
+	unsaved := at.confirmer.FirstUnsavedSeq()
 	maps.DeleteFunc(at.timelines, func(seq uint64, _ *timeline) bool { return seq <= run.SettledSeq && seq < unsaved })
 }
 
@@ -229,7 +229,7 @@ func (at *Attempts) commit(run *pb.Run, a *Attempt, t *timeline, ready func(*fle
 		}
 	}
 	at.term.Log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, Branches: run.Branches}}})
-	at.witness.NeedConfirmation()
+	at.confirmer.NeedConfirmation()
 	return true
 }
 

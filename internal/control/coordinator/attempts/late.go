@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/node/need"
 )
 
 // A node is late if its bundle takes lateFactor times the median, and lateMargin more.
@@ -138,11 +138,11 @@ func (at *Attempts) noteLoneSkip(a *Attempt, n *fleet.Node) {
 		return
 	}
 	// Nor for the copies that the job has to keep, which are what fills a diskless node that can hold its snapshot.
-	if room := n.MemoryRoom(); room > 0 && (need.Job{State: n.StateBytes(), Diskless: true}).Least(need.ThroughStore) <= room {
+	if room := n.MemoryRoom(); room > 0 && (sizing.Job{State: n.StateBytes(), Diskless: true}).Least(sizing.ThroughStore) <= room {
 		return
 	}
 	last := fleet.Notes[loneSkip](n)
-	if !shared && (len(others) > 0 || n.DiskTrouble()) && at.witness.FirstUnsavedSeq() > a.seq && at.term.Since(last.counted) >= 4*at.fleet.Pace().Lag {
+	if !shared && (len(others) > 0 || n.DiskTrouble()) && at.confirmer.FirstUnsavedSeq() > a.seq && at.term.Since(last.counted) >= 4*at.fleet.Pace().Lag {
 		n.CountLate()
 		last.counted = at.term.Now()
 	}

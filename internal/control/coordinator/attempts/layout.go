@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
@@ -22,7 +22,7 @@ func (at *Attempts) chart(run *pb.Run, record *pb.Record, pieces []Piece) *pb.Sk
 		atlases[position] = byBundle[b.Id].Atlas
 	}
 	var err error
-	record.Atlas, err = atlas.Join(atlases, func(position uint32) string {
+	record.Atlas, err = arrays.Join(atlases, func(position uint32) string {
 		b := record.Bundles[position]
 		return fmt.Sprintf("node %s (ranks %.100s)", byBundle[b.Id].Node.Name(), ranks.String(b.Ranks))
 	}, at.runs.NewestSaved().GetAtlas())
@@ -45,7 +45,7 @@ func (at *Attempts) keepsAll(source, next *pb.Record, pieces []Piece, unloaded [
 	// See client/c/outputs/finished.c.
 	finishes := slices.ContainsFunc(next.Atlas.GetArrays(), func(a *pb.Array) bool { return a.Output && strings.HasPrefix(a.Name, ".kedge-finished.") })
 	for _, saved := range source.Atlas.GetArrays() {
-		if array := atlas.Find(next.Atlas, saved.Name); array == nil && saved.Output && (next.Size < source.Size || finishes) {
+		if array := arrays.Find(next.Atlas, saved.Name); array == nil && saved.Output && (next.Size < source.Size || finishes) {
 			continue // it may be finished, or that of a rank that has gone, and its file stays
 		} else if array == nil && (saved.Output || slices.Contains(unloaded, saved.Name)) {
 			return &pb.Skip{Cause: "unrestored", Detail: fmt.Sprintf("no rank has the array %q, which checkpoint %d holds; "+

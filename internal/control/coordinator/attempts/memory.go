@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"time"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/diskless"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/node/need"
 )
 
 // memoryState is how a job saves on diskless nodes. That is judged when its size is known, and again at each call.
@@ -116,7 +116,7 @@ func (at *Attempts) sizeSettled() bool {
 
 // FollowMemory takes the partners away while the job saves through the store. It tries two domains for as long as the store fails.
 func (at *Attempts) FollowMemory() {
-	unpaired := at.route.Mode() == need.ThroughStore && at.term.StoreError() == ""
+	unpaired := at.route.Mode() == sizing.ThroughStore && at.term.StoreError() == ""
 	if !at.roles.Unpair(unpaired) {
 		return
 	}
@@ -128,12 +128,12 @@ func (at *Attempts) FollowMemory() {
 }
 
 // MemoryMode returns how the job saves on diskless nodes.
-func (at *Attempts) MemoryMode() need.Mode { return at.route.Mode() }
+func (at *Attempts) MemoryMode() sizing.Mode { return at.route.Mode() }
 
 // MemoryNews returns how the job saves in fact, and explains that to people. The mode assumes that each node takes as many copies as it sends.
-func (at *Attempts) MemoryNews() (need.Mode, string) {
-	if note := at.route.CrampedNote(); note != "" && at.roles.Cramped() && at.route.Mode() != need.ThroughStore {
-		return need.ThroughStore, note
+func (at *Attempts) MemoryNews() (sizing.Mode, string) {
+	if note := at.route.CrampedNote(); note != "" && at.roles.Cramped() && at.route.Mode() != sizing.ThroughStore {
+		return sizing.ThroughStore, note
 	}
 	return at.route.Mode(), at.route.Note()
 }

@@ -16,7 +16,7 @@ func (at *Attempts) StepSaves() {
 		if k.Saved() {
 			continue
 		}
-		if k.Version > at.witness.Confirmed() || !at.witness.Recorded(k) || !at.witness.Vouched(k) {
+		if k.Version > at.confirmer.Confirmed() || !at.confirmer.Recorded(k) || !at.confirmer.Vouched(k) {
 			if slices.ContainsFunc(at.fleet.Live(), func(n *fleet.Node) bool { return at.roles.IsKeeper(n) && n.Up().Unsynced }) {
 				at.roles.PlaceAgain()
 			}
@@ -46,7 +46,7 @@ func (at *Attempts) inheritAnnouncements() {
 	told := at.term.LastSave().GetId()
 	for _, k := range at.cat.Checkpoints {
 		id := k.Record.Id
-		if _, ok := at.witness.Reportable(id); !ok && k.Saved() && id > told && catalog.EpochOf(id) == at.cat.Epoch() {
+		if _, ok := at.confirmer.Reportable(id); !ok && k.Saved() && id > told && catalog.EpochOf(id) == at.cat.Epoch() {
 			at.announceSave(k)
 		}
 	}
@@ -61,6 +61,6 @@ func (at *Attempts) announceSave(k *pb.Checkpoint) {
 		if t := at.timelines[k.Record.Seq]; t != nil && k.Record.Run == at.cat.Run.Origin {
 			event.TookMs, event.PauseUs, event.SlowdownUs = at.term.Since(t.called).Milliseconds(), t.pauseUs, t.slowdownUs
 		}
-		at.witness.Announce(pb.Checkpoint_SAVED, event)
+		at.confirmer.Announce(pb.Checkpoint_SAVED, event)
 	}
 }

@@ -21,7 +21,7 @@ const (
 
 // OwePins must follow WitnessNotices, whose verdict covers only what earlier steps logged here.
 func (at *Attempts) OwePins() {
-	witnessed := !at.cat.Unwitnessed || at.witness.NodesKnow()
+	witnessed := !at.cat.Unwitnessed || at.confirmer.NodesKnow()
 	for _, a := range at.attempts {
 		switch t := a.times; {
 		case a.pin && t.debt == debtUnknown:

@@ -70,7 +70,7 @@ func (at *Attempts) whyViaStore(a *Attempt) string {
 // Stranded reports whether k waits for the store because some of its copies are lent.
 func (at *Attempts) Stranded(k *pb.Checkpoint) bool {
 	t := at.timelines[k.Record.Seq]
-	return k.Lone() && !k.Saved() && t != nil && t.stranded && k.Record.Run == at.cat.Run.GetOrigin()
+	return k.StoreOnly() && !k.Saved() && t != nil && t.stranded && k.Record.Run == at.cat.Run.GetOrigin()
 }
 
 // rescued reports whether a commit that was stranded has since got onto enough disks.
@@ -136,15 +136,15 @@ func (at *Attempts) routeViaStore(k *pb.Checkpoint) {
 	var skip *pb.Skip
 	switch next := at.cat.Find(k.Record.Id + 1); {
 	// A domain whose disks are full can keep no record, and so is as good as none.
-	case !k.ViaStore() && (at.roles.OneDomain() || k.Version <= at.witness.Confirmed() && at.term.Since(at.unsavedSince) > 2*at.fleet.ReconnectTime()):
+	case !k.ViaStore() && (at.roles.OneDomain() || k.Version <= at.confirmer.Confirmed() && at.term.Since(at.unsavedSince) > 2*at.fleet.ReconnectTime()):
 		at.term.Log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id}}})
-	case !k.Lone() || catalog.IsRollback(k):
+	case !k.StoreOnly() || catalog.IsRollback(k):
 	case at.rescued(k): // its record goes to the keepers after all
 		at.term.Log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id}}})
 		at.term.StepAgain()
 	case !at.copies.Whole(k) && at.fleet.Gathered() && at.term.Since(at.fleet.LastLoss()) > at.fleet.ReconnectTime():
 		skip = &pb.Skip{Cause: "store", Detail: "the only copy of a part of the checkpoint was lost before it reached the store"}
-	case next != nil && !k.Record.Pin && at.witness.Recorded(next):
+	case next != nil && !k.Record.Pin && at.confirmer.Recorded(next):
 		skip = &pb.Skip{Cause: "store", Detail: "a later checkpoint was saved in two domains before this one reached the store"}
 	case at.holdsUpStop(k):
 		skip = madeWay()

@@ -8,6 +8,7 @@ import (
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/restores"
@@ -15,23 +16,22 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/term"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
 // Collector decides what stays, on the nodes and in the store.
 type Collector struct {
-	cat      catalog.Catalog
-	term     *term.Term
-	fleet    *fleet.Fleet
-	roles    *roles.Roles
-	copies   *copies.Copies
-	witness  *witness.Witness
-	runs     *runs.Runs
-	work     *storework.Work
-	attempts *attempts.Attempts
-	restores *restores.Restores
+	cat       catalog.Catalog
+	term      *term.Term
+	fleet     *fleet.Fleet
+	roles     *roles.Roles
+	copies    *copies.Copies
+	confirmer *confirm.Confirmer
+	runs      *runs.Runs
+	work      *storework.Work
+	attempts  *attempts.Attempts
+	restores  *restores.Restores
 
 	kept       catalog.Retention
 	toldLonger bool // that the store's rule is longer
@@ -53,12 +53,12 @@ type Collector struct {
 
 // New returns the Collector of a new leader.
 func New(
-	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *witness.Witness,
+	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *confirm.Confirmer,
 	ru *runs.Runs, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores,
 ) *Collector {
 	co := &Collector{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp,
-		witness: wi, runs: ru, work: wk, attempts: at, restores: rs,
+		confirmer: wi, runs: ru, work: wk, attempts: at, restores: rs,
 	}
 	co.collected, co.strays, co.sweepDue = map[call]bool{}, map[string]time.Time{}, true
 	co.expired = map[uint64]bool{}
@@ -177,13 +177,13 @@ func (co *Collector) garbage(h *pb.Holding) bool {
 		return h.Seq <= run.SettledSeq || co.cat.Outcome(h.Seq) != nil || co.expired[h.Bundle] || co.copies.CommittedBundle(h.Bundle) != nil // an earlier run may have had the ID
 	}
 	if co.cat.Ended(h.Run) {
-		return co.witness.RunConfirmed() // until then, a later epoch may be saving the very run that this one has ended
+		return co.confirmer.RunConfirmed() // until then, a later epoch may be saving the very run that this one has ended
 	}
 	// Until a run has begun, a late node may yet bring a record that names the copy.
 	if co.cat.Run == nil && co.cat.Released == 0 || co.mayBePin(h) || co.runs.IsReported(h.Run) {
 		return false
 	}
-	if co.cat.Run != nil && co.witness.RunConfirmed() && co.copies.CommittedBundle(h.Bundle) != nil { // it is no stray
+	if co.cat.Run != nil && co.confirmer.RunConfirmed() && co.copies.CommittedBundle(h.Bundle) != nil { // it is no stray
 		return true
 	}
 	due, seen := co.strays[h.Run]
@@ -205,7 +205,7 @@ func callOf(k *pb.Checkpoint) call { return call{k.Record.RunId, k.Record.Seq} }
 // ForgetAbsent drops members that stay away once nothing waits for their copies.
 // Until the store log knows that this epoch has saved, they may hold a newer checkpoint than it knows of.
 func (co *Collector) ForgetAbsent() {
-	if !co.cat.HasSaved || co.cat.HasDonors() || !co.fleet.AnyAbsent() || !co.copies.Retaining() || co.witness.LeavesUnstored() || co.fleet.IdleHalf() {
+	if !co.cat.HasSaved || co.cat.HasDonors() || !co.fleet.AnyAbsent() || !co.copies.Retaining() || co.confirmer.LeavesUnstored() || co.fleet.IdleHalf() {
 		return
 	}
 	newest, _ := co.cat.Choose(co.copies.Whole)

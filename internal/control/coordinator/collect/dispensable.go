@@ -23,8 +23,8 @@ type Copy struct {
 // Cached is a copy that its node may drop, should it need the room.
 type Cached struct{ Holding *pb.Holding }
 
-// Thinned is a copy that stays only for its drain. Its node may drop it, should the ranks need the memory.
-type Thinned struct{ Holding *pb.Holding }
+// SingleCopy is a copy that stays only for its drain. Its node may drop it, should the ranks need the memory.
+type SingleCopy struct{ Holding *pb.Holding }
 
 // Donated is a donor's copy, which another job may delete once the donor is released.
 type Donated struct{ Holding *pb.Holding }
@@ -43,7 +43,7 @@ type directories struct{}
 
 func (Copy) item()        {}
 func (Cached) item()      {}
-func (Thinned) item()     {}
+func (SingleCopy) item()  {}
 func (Donated) item()     {}
 func (Record) item()      {}
 func (checkpoint) item()  {}
@@ -62,7 +62,7 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 		ok = co.garbage(it.Holding) || co.crowdsOut(it.Node, it.Holding) || co.copies.IsSurplus(it.Node, it.Holding.Bundle)
 	case Cached:
 		ok = co.stored(it.Holding)
-	case Thinned:
+	case SingleCopy:
 		ok = co.thinned != call{} && co.thinned == call{it.Holding.Run, it.Holding.Seq}
 	case Donated:
 		b := co.copies.CommittedBundle(it.Holding.Bundle)
@@ -97,12 +97,12 @@ func (co *Collector) onDonor(item Item) bool {
 
 // RecordStays reports whether the nodes that have k's record go on keeping it. It is true for nil.
 func (co *Collector) RecordStays(k *pb.Checkpoint) bool {
-	return (!k.Saved() || co.copies.IsLocal(k.Record.Id)) && !k.Thinned()
+	return (!k.Saved() || co.copies.IsLocal(k.Record.Id)) && !k.SingleCopy()
 }
 
 const noLeave = "something was deleted without leave"
 
-// Order adds the deletion of a Copy, a Cached, a Donated, a Thinned or a Record to its node's orders.
+// Order adds the deletion of a Copy, a Cached, a Donated, a SingleCopy or a Record to its node's orders.
 func (d Dispensable) Order(down *pb.Down) {
 	switch it := d.item.(type) {
 	case Copy:
@@ -111,7 +111,7 @@ func (d Dispensable) Order(down *pb.Down) {
 		down.Orders.Dispensable = append(down.Orders.Dispensable, it.Holding.Bundle)
 	case Donated:
 		down.Orders.Dispensable = append(down.Orders.Dispensable, it.Holding.Bundle)
-	case Thinned:
+	case SingleCopy:
 		down.Orders.Thinned = append(down.Orders.Thinned, it.Holding.Bundle)
 	case Record:
 		down.Forget = append(down.Forget, it.ID)
@@ -158,7 +158,7 @@ func (co *Collector) secureCalls() map[call]bool {
 func (co *Collector) thinnedCall() call {
 	k := co.cat.Find(co.cat.Drain.Id)
 	shares := func(other *pb.Checkpoint) bool { return other != k && callOf(other) == callOf(k) }
-	if !k.Thinned() || slices.ContainsFunc(co.cat.Checkpoints, shares) {
+	if !k.SingleCopy() || slices.ContainsFunc(co.cat.Checkpoints, shares) {
 		return call{}
 	}
 	return callOf(k)

@@ -25,7 +25,7 @@ func (co *Collector) Review() Grounds {
 	}
 	g := Grounds{
 		local: co.copies.LocalSet(), secure: co.secure, lasting: co.lasting, thinned: co.thinned,
-		behind: co.fleet.Behind(), inDoubt: co.inDoubt, mayBePins: co.mayBePins, anyRun: co.cat.Run != nil, runConfirmed: co.witness.RunConfirmed(), released: co.cat.Released,
+		behind: co.fleet.Behind(), inDoubt: co.inDoubt, mayBePins: co.mayBePins, anyRun: co.cat.Run != nil, runConfirmed: co.confirmer.RunConfirmed(), released: co.cat.Released,
 		missingPins: len(co.missingPins), vanishedRuns: co.runs.Vanished(), damaged: co.copies.CountDamaged(), collected: len(co.collected), lacking: co.copies.CountLacking(),
 	}
 	for _, due := range co.strays {

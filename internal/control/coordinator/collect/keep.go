@@ -45,7 +45,7 @@ func (co *Collector) retention() catalog.Retention {
 	policy := co.cat.Policy()
 	limits := catalog.Limits{Saved: co.fleet.Keep(), Durable: co.rule().Union(policy.LoggedRule()), Pins: policy.PinsInDoubt(), Tight: co.tight}
 	return policy.Retained(limits, func(k *pb.Checkpoint) bool {
-		return co.copies.Whole(k) && !co.cat.Withheld(k.Record.Id) && (k.Durable() || co.witness.Recorded(k))
+		return co.copies.Whole(k) && !co.cat.Withheld(k.Record.Id) && (k.Durable() || co.confirmer.Recorded(k))
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/attempts"
 	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/handover"
@@ -18,7 +19,6 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -41,7 +41,7 @@ type Desk struct {
 	term      *term.Term
 	fleet     *fleet.Fleet
 	copies    *copies.Copies
-	witness   *witness.Witness
+	confirmer *confirm.Confirmer
 	runs      *runs.Runs
 	tasks     *tasks.Tasks
 	inspector *inspect.Inspector
@@ -60,11 +60,11 @@ type Desk struct {
 
 // New returns the Desk of a new leader.
 func New(
-	tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks,
+	tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirmer, ru *runs.Runs, ts *tasks.Tasks,
 	in *inspect.Inspector, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector, ha *handover.Handover, rp *status.Reporter,
 ) *Desk {
 	d := &Desk{
-		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi, runs: ru, tasks: ts,
+		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi, runs: ru, tasks: ts,
 		inspector: in, work: wk, attempts: at, restores: rs, collector: co, handover: ha, reporter: rp,
 	}
 	for _, e := range d.cat.Events {
@@ -175,11 +175,11 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 		if r.poll, err = d.start(r); err != nil {
 			r.poll = answer(failure(err))
 		}
-		d.witness.NeedConfirmation()
+		d.confirmer.NeedConfirmation()
 		r.version = d.cat.Version
 		d.term.StepAgain()
 	}
-	if r.version > d.witness.Confirmed() {
+	if r.version > d.confirmer.Confirmed() {
 		return nil
 	}
 	return r.poll()
@@ -239,7 +239,7 @@ func (d *Desk) onceStored(id uint64) poll {
 	return func() *pb.Answer {
 		if !d.cat.Flushed(version) {
 			return nil
-		} else if stored = term.Earliest(stored, d.term.Now()); !d.witness.PinRecorded(id) && d.term.Since(stored) < d.fleet.ReconnectTime() {
+		} else if stored = term.Earliest(stored, d.term.Now()); !d.confirmer.PinRecorded(id) && d.term.Since(stored) < d.fleet.ReconnectTime() {
 			return nil
 		}
 		return d.describeOne(id)
@@ -262,7 +262,7 @@ func (d *Desk) describeOne(id uint64) *pb.Answer {
 }
 
 func (d *Desk) reach() catalog.Reach {
-	return catalog.Reach{Visible: d.witness.Visible, Whole: d.copies.Whole, Lost: d.copies.Lost, Asked: d.fleet.AskedRule(), Leads: true, Saving: d.attempts.SavingPins()}
+	return catalog.Reach{Visible: d.confirmer.Visible, Whole: d.copies.Whole, Lost: d.copies.Lost, Asked: d.fleet.AskedRule(), Leads: true, Saving: d.attempts.SavingPins()}
 }
 
 // change carries out a pin, an unpin, a rollback, a reset or a change of the rule.

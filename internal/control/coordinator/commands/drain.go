@@ -76,13 +76,13 @@ func (d *Desk) awaitOpenPin(asked time.Time, drained *pb.Answer) *pb.Answer {
 // undecided reports whether k is a commit that waits for the store, and so is neither saved nor skipped, however long that takes.
 // A lone one that is out of reach soon comes back or is skipped, and only then is its pin known to be missed.
 func (d *Desk) undecided(k *pb.Checkpoint) bool {
-	return k.ViaStore() && !d.witness.Visible(k) && d.cat.Drainable(k) && (d.copies.Whole(k) || k.Lone() && !k.Saved())
+	return k.ViaStore() && !d.confirmer.Visible(k) && d.cat.Drainable(k) && (d.copies.Whole(k) || k.StoreOnly() && !k.Saved())
 }
 
 // newestUpTo returns the last checkpoint up to id that the job has not left, whether or not it is whole.
 func (d *Desk) newestUpTo(id uint64) *pb.Checkpoint {
 	for _, k := range slices.Backward(d.cat.Checkpoints) {
-		if k.Record.Id <= id && !k.PassedOver && d.witness.Visible(k) {
+		if k.Record.Id <= id && !k.PassedOver && d.confirmer.Visible(k) {
 			return k
 		}
 	}
@@ -110,7 +110,7 @@ const (
 // fateOf judges k, which may be nil, for a command that was given at the time asked.
 func (d *Desk) fateOf(k *pb.Checkpoint, asked time.Time) fate {
 	switch {
-	case catalog.Secure(k) && d.work.LookedAt(k, asked) && !d.witness.AwaitsRecord(k.Record.Id) && !d.cat.AwaitsMendingEntry(k):
+	case catalog.Secure(k) && d.work.LookedAt(k, asked) && !d.confirmer.AwaitsRecord(k.Record.Id) && !d.cat.AwaitsMendingEntry(k):
 		return storeHas
 	case k != nil && (d.copies.Whole(k) || d.inspector.Searching([]*pb.Checkpoint{k}, asked) || d.copies.Whole(k)):
 		return storeAwaits // the search may have found it at once

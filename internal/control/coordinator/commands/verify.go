@@ -20,7 +20,7 @@ func (d *Desk) verify(r *request) (poll, error) {
 	return func() *pb.Answer {
 		if r.verification == nil {
 			checkpoints := slices.DeleteFunc(slices.Clone(d.cat.Checkpoints), func(k *pb.Checkpoint) bool {
-				return !d.witness.Visible(k) || id != 0 && k.Record.Id != id
+				return !d.confirmer.Visible(k) || id != 0 && k.Record.Id != id
 			})
 			if d.inspector.Searching(checkpoints, asked) {
 				return nil
@@ -33,7 +33,7 @@ func (d *Desk) verify(r *request) (poll, error) {
 			return nil
 		}
 		// What it has found is told even if nothing can record it.
-		if read = term.Earliest(read, d.term.Now()); !d.witness.FlawsRecorded() && d.term.Since(read) < timing.StoreRead {
+		if read = term.Earliest(read, d.term.Now()); !d.confirmer.FlawsRecorded() && d.term.Since(read) < timing.StoreRead {
 			return nil
 		}
 		all := slices.DeleteFunc(d.reporter.List(), func(info *pb.CheckpointInfo) bool { return id != 0 && info.Id != id })

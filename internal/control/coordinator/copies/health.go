@@ -58,8 +58,8 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 	for i, b := range k.Record.Bundles {
 		f.bytes += b.Bytes
 		for _, copy := range c.copies[b.Id] {
-			at, single := Place{Bundle: b.Id, Node: copy.Node.Name()}, pared || k.Thinned() && copy.Node.Hello().Diskless
-			extra := single && c.secondCopy(copy.Node, k, b) || !pared && !k.Thinned() && c.surplus(copy.Node, c.newestUse(b.Id))
+			at, single := Place{Bundle: b.Id, Node: copy.Node.Name()}, pared || k.SingleCopy() && copy.Node.Hello().Diskless
+			extra := single && c.secondCopy(copy.Node, k, b) || !pared && !k.SingleCopy() && c.surplus(copy.Node, c.newestUse(b.Id))
 			if copy.InTheWay && (care == Checked || c.hasHeir(copy, b)) || extra && !copy.Inherited {
 				f.surplus = append(f.surplus, at)
 			} else if care != 0 && c.lastInMemory(copy.Node, k, b) {
@@ -85,7 +85,7 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 		}
 		if !live && (!Written(k, i) || catalog.IsBad(k, i)) || c.IsRotten(k, i) {
 			f.unreachable++
-		} else if live && !k.Lost() && !k.Thinned() && !pared && !redundant && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {
+		} else if live && !k.Lost() && !k.SingleCopy() && !pared && !redundant && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {
 			f.short = append(f.short, i)
 		}
 	}

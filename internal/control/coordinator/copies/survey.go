@@ -75,7 +75,7 @@ func (c *Copies) follow(entry *pb.Entry) {
 		c.relist, c.stale = true, true
 	case *pb.Entry_Manifest, *pb.Entry_Stored:
 		for _, k := range c.cat.Checkpoints {
-			if catalog.IsRollback(k) || k.Thinned() { // the one may get its source's files, and the other counts again once it is durable
+			if catalog.IsRollback(k) || k.SingleCopy() { // the one may get its source's files, and the other counts again once it is durable
 				c.due[k.Record.Id] = true
 			}
 		}

@@ -154,5 +154,5 @@ func (h *Handover) dependence() string {
 // unsettled reports whether k has yet to reach enough new domains. A file of an unfinished drain is none.
 func (h *Handover) unsettled(k *pb.Checkpoint) bool {
 	health := h.copies.HealthOf(k)
-	return len(health.Short()) > 0 || h.copies.Whole(k) && (health.Exposed() > 0 && !k.Durable() || !h.witness.Recorded(k))
+	return len(health.Short()) > 0 || h.copies.Whole(k) && (health.Exposed() > 0 && !k.Durable() || !h.confirmer.Recorded(k))
 }

@@ -10,13 +10,13 @@ import (
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/attempts"
 	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -26,7 +26,7 @@ type Handover struct {
 	term      *term.Term
 	fleet     *fleet.Fleet
 	copies    *copies.Copies
-	witness   *witness.Witness
+	confirmer *confirm.Confirmer
 	runs      *runs.Runs
 	tasks     *tasks.Tasks
 	work      *storework.Work
@@ -42,9 +42,9 @@ type Handover struct {
 }
 
 // New returns the Handover of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks, wk *storework.Work, at *attempts.Attempts, co *collect.Collector) *Handover {
+func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirmer, ru *runs.Runs, ts *tasks.Tasks, wk *storework.Work, at *attempts.Attempts, co *collect.Collector) *Handover {
 	return &Handover{
-		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi, runs: ru, tasks: ts, work: wk, attempts: at, collector: co,
+		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi, runs: ru, tasks: ts, work: wk, attempts: at, collector: co,
 		lobby: lobby{waiting: map[uint64]*pb.Hello{}}, proofs: map[uint64]*storework.Proof{},
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/attempts"
 	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/restores"
@@ -17,7 +18,6 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -35,7 +35,7 @@ type Sender struct {
 	fleet     *fleet.Fleet
 	roles     *roles.Roles
 	copies    *copies.Copies
-	witness   *witness.Witness
+	confirmer *confirm.Confirmer
 	runs      *runs.Runs
 	tasks     *tasks.Tasks
 	attempts  *attempts.Attempts
@@ -49,11 +49,11 @@ type Sender struct {
 
 // New returns the Sender of a new leader.
 func New(
-	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *witness.Witness,
+	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *confirm.Confirmer,
 	ru *runs.Runs, ts *tasks.Tasks, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector,
 ) *Sender {
 	return &Sender{
-		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, witness: wi,
+		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, confirmer: wi,
 		runs: ru, tasks: ts, attempts: at, restores: rs, collector: co,
 	}
 }
@@ -101,7 +101,7 @@ type grounds struct {
 func (se *Sender) findGrounds() grounds {
 	g := grounds{
 		active: se.cat.Active, placed: se.roles.Placed(), endedRuns: append([]string(nil), se.cat.EndedRuns...),
-		storedNotices: len(se.cat.Stored.Gaps) + len(se.cat.Stored.PinnedCalls) + len(se.cat.Stored.MissedPins), unstoredNotices: se.cat.Unstored.Len(), noticesDue: !se.cat.Unwitnessed || se.witness.AskingNodes(), gapsWait: se.witness.GapsWait(),
+		storedNotices: len(se.cat.Stored.Gaps) + len(se.cat.Stored.PinnedCalls) + len(se.cat.Stored.MissedPins), unstoredNotices: se.cat.Unstored.Len(), noticesDue: !se.cat.Unwitnessed || se.confirmer.AskingNodes(), gapsWait: se.confirmer.GapsWait(),
 		dropping: se.collector.Review(),
 	}
 	g.dirs = map[string]bool{}
@@ -109,7 +109,7 @@ func (se *Sender) findGrounds() grounds {
 		if k.Dir != "" {
 			g.dirs[k.Dir] = k.Health.Unsearched
 		}
-		if se.witness.Unkept(k) {
+		if se.confirmer.Unkept(k) {
 			g.lone++
 		}
 	}

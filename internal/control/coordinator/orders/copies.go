@@ -18,7 +18,7 @@ func (se *Sender) judgeCopy(n *fleet.Node, h *pb.Holding, down *pb.Down) {
 		} else if se.copies.IsBequeathed(n, h.Bundle) {
 			down.Orders.Bequeathed = append(down.Orders.Bequeathed, h.Bundle)
 		}
-	} else if leave, ok := se.collector.Dispensable(collect.Thinned{Holding: h}); ok {
+	} else if leave, ok := se.collector.Dispensable(collect.SingleCopy{Holding: h}); ok {
 		leave.Order(down)
 	} else if n.Hello().Diskless && se.collector.Lasts(h) {
 		down.Orders.Lasting = append(down.Orders.Lasting, h.Bundle)

@@ -40,14 +40,14 @@ func (se *Sender) shareOrders() *sharedOrders {
 	if se.fleet.Domains() > 1 || se.roles.OneDomain() {
 		orders.Domains = uint32(se.fleet.Domains())
 	}
-	if se.witness.Polled() != 0 {
-		s.down.Confirm = se.witness.Token(se.witness.Polled())
+	if se.confirmer.Polled() != 0 {
+		s.down.Confirm = se.confirmer.Token(se.confirmer.Polled())
 	}
 	if se.cat.Run != nil {
 		s.down.Fence = se.cat.Next.Run
 	}
 	if run := se.cat.Running(); run != nil {
-		if s.run, s.down.Lineage = se.shareRun(run); !se.witness.RunConfirmed() {
+		if s.run, s.down.Lineage = se.shareRun(run); !se.confirmer.RunConfirmed() {
 			s.run = nil
 		}
 	}
@@ -55,13 +55,13 @@ func (se *Sender) shareOrders() *sharedOrders {
 }
 
 func (se *Sender) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
-	unsaved := se.witness.FirstUnsavedSeq()
+	unsaved := se.confirmer.FirstUnsavedSeq()
 	orders := &pb.RunOrders{Id: run.Id, Number: run.Number, SettledSeq: min(run.SettledSeq, unsaved-1), Stop: run.Stop, RoomBeat: se.attempts.RoomBeat()}
 	orders.OwedPins, orders.UnrecordedPins = se.attempts.OwedPins(attempts.DebtOnNodes, attempts.DebtStored), se.attempts.OwedPins(attempts.DebtOnNodes)
 	lineage := &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq, Continues: run.Continues, Stop: run.Stop}
 	for _, o := range run.Outcomes {
 		if o.Id != 0 {
-			leave, ok := se.witness.Reportable(o.Id)
+			leave, ok := se.confirmer.Reportable(o.Id)
 			if !ok || o.Seq >= unsaved { // ranks hear of their calls in order
 				continue
 			}
@@ -74,7 +74,7 @@ func (se *Sender) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 		orders.Outcomes = append(orders.Outcomes, o)
 	}
 	for _, r := range run.Rounds {
-		if se.witness.MayTell(r.Choice) && r.Version <= se.witness.Confirmed() && se.cat.JobStored() {
+		if se.confirmer.MayTell(r.Choice) && r.Version <= se.confirmer.Confirmed() && se.cat.JobStored() {
 			orders.Choices = append(orders.Choices, r.Choice)
 		}
 	}
@@ -103,7 +103,7 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fl
 	if !se.cat.Active {
 		return down
 	}
-	down.Notices = se.witness.NoticesFor(n)
+	down.Notices = se.confirmer.NoticesFor(n)
 	for _, r := range n.Up().Report.GetRuns() {
 		if o := se.runOrders(n, r, shared); o != nil {
 			orders.Runs = append(orders.Runs, o)

@@ -37,7 +37,7 @@ func (se *Sender) recordOrders(n *fleet.Node, s shelf, down *pb.Down) {
 			judge(held[0])
 		}
 		if len(held) == 0 || held[0] > s.ids[i] {
-			if keeps && se.witness.ShouldKeep(n, k) {
+			if keeps && se.confirmer.ShouldKeep(n, k) {
 				down.Keep = append(down.Keep, k.Record)
 			}
 		} else if held = held[1:]; !s.stays[i] || n.HasAnother(k) {

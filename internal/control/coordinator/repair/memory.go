@@ -44,7 +44,7 @@ func (re *Repairer) holderInMemory(b *pb.Bundle, vacancies diskless.Vacancies[*f
 	n, full := vacancies.Take(cmp.Or(copies.PackedBytes(re.copies.Holders(b)), b.Bytes),
 		func(n *fleet.Node) bool { return !re.domainHas(n, b, holders) }, func(n *fleet.Node) bool { return re.tasks.Rested(n, pb.Task_FETCH, 1) })
 	if full && re.fleet.Domains() > 1 {
-		re.work.GiveUpThinned()
+		re.work.GiveUpSingleCopy()
 	}
 	return n
 }

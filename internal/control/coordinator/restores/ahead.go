@@ -7,7 +7,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
@@ -80,7 +80,7 @@ func (rs *Restores) awaitsHolders(k *pb.Checkpoint) bool {
 }
 
 func errands(launch *pb.Command, record *pb.Record) (all []errand) {
-	if record == nil || record.Size != launch.Size && !atlas.Portable(record.Atlas) {
+	if record == nil || record.Size != launch.Size && !arrays.Portable(record.Atlas) {
 		return nil
 	}
 	owners, _ := ranks.Owners(record.Bundles, record.Size) // checked at the commit

@@ -21,7 +21,7 @@ func (rs *Restores) followRestore(r *round, t *tally) {
 func (rs *Restores) Awaited() bool {
 	for number, r := range rs.rounds {
 		choice := rs.cat.Round(number).GetChoice()
-		if choice == nil || isPending(choice) && !rs.witness.MayTell(choice) || rs.reading(choice, r) && rs.term.Since(rs.restores.At()) <= rs.fleet.Pace().Report() {
+		if choice == nil || isPending(choice) && !rs.confirmer.MayTell(choice) || rs.reading(choice, r) && rs.term.Since(rs.restores.At()) <= rs.fleet.Pace().Report() {
 			return true
 		}
 	}

@@ -7,7 +7,7 @@ import (
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
@@ -15,7 +15,7 @@ import (
 // resharding is the leader's part in a restore on another layout. It works on boxes that
 // cover each node's blocks. Which rank has which cells is left to the nodes.
 type resharding struct {
-	router  *atlas.Router
+	router  *arrays.Router
 	routes  map[*fleet.Node]route
 	fetches map[int]*fetch      // by position; each bundle is tried once
 	loads   map[*fleet.Node]int // fetches given to each
@@ -43,7 +43,7 @@ func (rs *Restores) stepReshard(run *pb.Run, choice *pb.Choice, r *resharding) {
 				continue
 			}
 			if r.router == nil {
-				*r = resharding{atlas.NewHaloRouter(k.Record), map[*fleet.Node]route{}, map[int]*fetch{}, map[*fleet.Node]int{}}
+				*r = resharding{arrays.NewHaloRouter(k.Record), map[*fleet.Node]route{}, map[int]*fetch{}, map[*fleet.Node]int{}}
 				rs.adoptReadAhead(k, r)
 			}
 			positions := r.router.Route(report.Wish.Atlas, p.Node.Hello().Incarnation)
@@ -91,7 +91,7 @@ func (rs *Restores) routeFor(n *fleet.Node, k *pb.Checkpoint, r *resharding) *pb
 	record := k.Record
 	own, wished := r.routes[n]
 	if !wished && record.Size == rs.cat.Run.Size {
-		if arrays := atlas.Shared(record.Atlas); len(arrays) > 0 {
+		if arrays := arrays.Shared(record.Atlas); len(arrays) > 0 {
 			return &pb.Route{Size: record.Size, Atlas: &pb.Atlas{Arrays: arrays}}
 		}
 		return nil
@@ -124,7 +124,7 @@ func (rs *Restores) noteResharded(run *pb.Run, verdict *pb.Choice) {
 	verdict.Resharded = wished || run.Verdict.GetResharded() && run.Verdict.Id == verdict.Id
 	record := rs.cat.Find(verdict.Id).GetRecord()
 	if verdict.Resharded {
-		verdict.Unloaded = atlas.Unloaded(record.GetAtlas(), loaded)
+		verdict.Unloaded = arrays.Unloaded(record.GetAtlas(), loaded)
 	}
 	if !wished || record == nil {
 		return
@@ -138,8 +138,8 @@ func (rs *Restores) noteResharded(run *pb.Run, verdict *pb.Choice) {
 
 // fitsRun returns an error unless a run can restore a checkpoint.
 func fitsRun(record *pb.Record, run *pb.Run) error {
-	if record.Size == run.Size || atlas.Portable(record.Atlas) {
+	if record.Size == run.Size || arrays.Portable(record.Atlas) {
 		return nil
 	}
-	return atlas.SizeError(run.Job, record.Size, run.Size, record.Atlas.GetUndescribed())
+	return arrays.SizeError(run.Job, record.Size, run.Size, record.Atlas.GetUndescribed())
 }

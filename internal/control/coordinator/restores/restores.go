@@ -14,13 +14,13 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/inspect"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
@@ -31,7 +31,7 @@ type Restores struct {
 	term      *term.Term
 	fleet     *fleet.Fleet
 	copies    *copies.Copies
-	witness   *witness.Witness
+	confirmer *confirm.Confirmer
 	runs      *runs.Runs
 	tasks     *tasks.Tasks
 	inspector *inspect.Inspector
@@ -45,11 +45,11 @@ type Restores struct {
 
 // New returns the Restores of a new leader.
 func New(
-	tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness,
+	tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirmer,
 	ru *runs.Runs, ts *tasks.Tasks, in *inspect.Inspector, at *attempts.Attempts,
 ) *Restores {
 	rs := &Restores{
-		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi,
+		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi,
 		runs: ru, tasks: ts, inspector: in, attempts: at,
 	}
 	rs.term.ForEachRun(func() { rs.rounds, rs.restores = map[uint64]*round{}, term.Motion{} })
@@ -222,7 +222,7 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 	}
 	r.chosen = rs.term.Now()
 	rs.term.Log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
-	rs.witness.NeedConfirmation()
+	rs.confirmer.NeedConfirmation()
 }
 
 // Fork returns what the operator must choose before any restore.
@@ -243,7 +243,7 @@ func (rs *Restores) chooseAgain(run *pb.Run, choice *pb.Choice, r *round) {
 	case k != nil && rs.copies.Whole(k):
 		choice.Id, choice.Step, choice.Note, r.chosen = run.Restored, k.Record.Step, run.Verdict.Note, rs.term.Now()
 		rs.term.Log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
-		rs.witness.NeedConfirmation()
+		rs.confirmer.NeedConfirmation()
 	case k.Lost() || rs.fleet.WaitedSince(r.asked):
 		rs.fail(choice, errcode.New(errcode.Unreachable, "checkpoint %d can no longer be read, and %s", run.Restored, next))
 	}
@@ -376,7 +376,7 @@ func (rs *Restores) fail(choice *pb.Choice, err error) {
 	verdict := proto.CloneOf(choice)
 	verdict.Error, verdict.ErrorCode = err.Error(), int32(errcode.CodeOf(err))
 	rs.term.Log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
-	rs.witness.NeedConfirmation()
+	rs.confirmer.NeedConfirmation()
 	rs.term.Event(&pb.Event{Kind: "restore-failed", Id: choice.Id, Step: choice.Step, Detail: verdict.Error})
 }
 

@@ -3,9 +3,9 @@ package roles
 import (
 	"slices"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/node/need"
 )
 
 const mostNeighbors = 2
@@ -30,7 +30,7 @@ func (ro *Roles) Neighbors(n *fleet.Node) (peers []*pb.Peer) {
 // It goes by the cap, since the bytes in use grow with the very copy that is being handed over.
 func (ro *Roles) canStandIn(m, n *fleet.Node) bool {
 	room := func(of *fleet.Node, copies int) int64 {
-		return need.Of(need.Job{State: of.StateBytes(), Keep: ro.fleet.Keep(), Copies: copies}).Disk
+		return sizing.Of(sizing.Job{State: of.StateBytes(), Keep: ro.fleet.Keep(), Copies: copies}).Disk
 	}
 	limit := m.Up().GetReport().GetUsage().GetDiskCap()
 	return !m.Hello().Diskless && !m.DiskTrouble() && (limit == 0 || room(m, ro.fleet.CopiesWanted())+room(n, 1) <= limit)

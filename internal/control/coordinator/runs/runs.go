@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/term"
-	"halyard.example/kedge/internal/control/coordinator/witness"
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
@@ -23,11 +23,11 @@ type Part struct {
 
 // Runs is what the leader knows of the runs beyond the catalog.
 type Runs struct {
-	cat     catalog.Catalog
-	term    *term.Term
-	fleet   *fleet.Fleet
-	copies  *copies.Copies
-	witness *witness.Witness
+	cat       catalog.Catalog
+	term      *term.Term
+	fleet     *fleet.Fleet
+	copies    *copies.Copies
+	confirmer *confirm.Confirmer
 
 	current
 	active time.Time // when the last run to begin made its first call
@@ -41,8 +41,8 @@ type Runs struct {
 }
 
 // New returns the Runs of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness) *Runs {
-	ru := &Runs{cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi}
+func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirmer) *Runs {
+	ru := &Runs{cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi}
 	ru.term.ForEachRun(func() { ru.current = current{waiting: map[string]time.Time{}} })
 	return ru
 }
@@ -227,7 +227,7 @@ func (ru *Runs) NewestSaved() (record *pb.Record) {
 // SavedJob returns the part of the orders that says which runs can go on with the saved job.
 func (ru *Runs) SavedJob() *pb.Orders {
 	orders := &pb.Orders{Job: ru.cat.Next.Job, Size: ru.cat.Next.Size}
-	if record := ru.NewestSaved(); atlas.Portable(record.GetAtlas()) {
+	if record := ru.NewestSaved(); arrays.Portable(record.GetAtlas()) {
 		orders.Size = 0
 	} else if record.GetSize() != 0 {
 		orders.Size, orders.Undescribed = record.Size, record.Atlas.GetUndescribed()

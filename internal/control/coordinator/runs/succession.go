@@ -14,7 +14,7 @@ import (
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
-	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
@@ -71,7 +71,7 @@ func (ru *Runs) Refusal(id, job string, size uint32) error {
 	case size == 0 || size > ranks.Max:
 		return errcode.New(errcode.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, size)
 	}
-	return atlas.Fits(ru.SavedJob(), job, size)
+	return arrays.Fits(ru.SavedJob(), job, size)
 }
 
 // judge reports whether a run may begin now, and ends one that never may.
@@ -161,7 +161,7 @@ func (ru *Runs) Begin(s *Sighting) {
 	}
 	run := &pb.Run{Id: s.id, Job: s.job, Size: s.size, StartedUnixMs: ru.term.Now().UnixMilli()}
 	ru.term.Log(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: run, Resumes: ru.lineageOf(s.number)}}})
-	ru.witness.NeedConfirmation()
+	ru.confirmer.NeedConfirmation()
 	ru.term.Event(event)
 	ru.active, ru.opened = s.active, s.opened
 	for _, n := range ru.fleet.All() {

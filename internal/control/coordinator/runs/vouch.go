@@ -25,7 +25,7 @@ type vouching struct {
 // StepVouch answers the nodes that have asked whether their run is still the current one.
 func (ru *Runs) StepVouch() {
 	defer ru.askStoreToVouch()
-	if ru.barrierFrom > ru.witness.Confirmed() {
+	if ru.barrierFrom > ru.confirmer.Confirmed() {
 		return
 	}
 	for n, question := range ru.questions {
@@ -43,7 +43,7 @@ func (ru *Runs) StepVouch() {
 	}
 	if len(ru.questions) > 0 {
 		ru.term.Log(&pb.Entry{Op: &pb.Entry_Barrier{Barrier: true}})
-		ru.witness.NeedConfirmation()
+		ru.confirmer.NeedConfirmation()
 		ru.barrierFrom = ru.cat.Version
 		ru.term.StepAgain()
 	}
@@ -53,7 +53,7 @@ func (ru *Runs) askStoreToVouch() {
 	if !ru.unseconded || !ru.term.StoreUsable() {
 		return
 	}
-	if job := ru.witness.CheckStore(0); job != nil {
+	if job := ru.confirmer.CheckStore(0); job != nil {
 		ru.beforeCheck, ru.storeCheck = maps.Clone(ru.vouched), job
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/attempts"
 	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/restores"
@@ -22,7 +23,6 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/control/coordinator/timekeeper"
 	"halyard.example/kedge/internal/control/coordinator/triage"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/control/fitness"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -35,32 +35,32 @@ type Reporter struct {
 	fleet     *fleet.Fleet
 	roles     *roles.Roles
 	copies    *copies.Copies
-	witness   *witness.Witness
+	confirmer *confirm.Confirmer
 	runs      *runs.Runs
 	work      *storework.Work
 	attempts  *attempts.Attempts
 	restores  *restores.Restores
 	collector *collect.Collector
-	keeper    *timekeeper.Keeper
+	clock     *timekeeper.Clock
 	storeLog  *storelog.Writer
 }
 
 // New returns the Reporter of a new leader.
 func New(
-	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *witness.Witness,
+	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *confirm.Confirmer,
 	ru *runs.Runs, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector,
-	tk *timekeeper.Keeper, sl *storelog.Writer,
+	tk *timekeeper.Clock, sl *storelog.Writer,
 ) *Reporter {
 	return &Reporter{
-		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, witness: wi,
-		runs: ru, work: wk, attempts: at, restores: rs, collector: co, keeper: tk, storeLog: sl,
+		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, confirmer: wi,
+		runs: ru, work: wk, attempts: at, restores: rs, collector: co, clock: tk, storeLog: sl,
 	}
 }
 
 func (rp *Reporter) List() []*pb.CheckpointInfo {
 	var infos []*pb.CheckpointInfo
 	for _, k := range rp.cat.Checkpoints {
-		if info := rp.Info(k); info != nil && rp.witness.Visible(k) {
+		if info := rp.Info(k); info != nil && rp.confirmer.Visible(k) {
 			infos = append(infos, info)
 		}
 	}
@@ -76,7 +76,7 @@ func (rp *Reporter) List() []*pb.CheckpointInfo {
 
 // Info describes k, or returns nil if it is not reportable.
 func (rp *Reporter) Info(k *pb.Checkpoint) *pb.CheckpointInfo {
-	leave, ok := rp.witness.Reportable(k.Record.Id)
+	leave, ok := rp.confirmer.Reportable(k.Record.Id)
 	if !ok {
 		return nil
 	}
@@ -100,7 +100,7 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 		Run: rp.runStatus(), Drain: rp.work.DrainStatus(), Totals: proto.CloneOf(rp.cat.Totals), Settings: rp.term.Settings(), IntervalMs: rp.attempts.Interval().Milliseconds(),
 	}
 	s.OnlyDrainFails = s.StoreError != rp.term.StoreError()
-	s.Timesheet, s.StoreSilentMs = rp.keeper.Sheet(), rp.storeLog.Silence().Milliseconds()
+	s.Timesheet, s.StoreSilentMs = rp.clock.Sheet(), rp.storeLog.Silence().Milliseconds()
 	s.TooFewNodes = rp.fleet.Blocker() != ""
 	if s.Waiting == "" && !rp.cat.Recalled {
 		s.Waiting = "giving " + rp.fleet.AwaitedNames() + " time to return with their checkpoints"
@@ -204,7 +204,7 @@ func (rp *Reporter) runStatus() *pb.RunStatus {
 		}
 	}
 	for _, k := range rp.cat.Checkpoints {
-		if k.Record.Run == run.Origin && !rp.witness.Visible(k) && !k.Thinned() && !rp.cat.Relic(k) {
+		if k.Record.Run == run.Origin && !rp.confirmer.Visible(k) && !k.SingleCopy() && !rp.cat.Relic(k) {
 			s.OpenAttempts++
 		}
 	}

@@ -33,14 +33,14 @@ func (w *Writer) stepLease() {
 	case worthy, !slices.Equal(addresses, w.published), w.term.StoreError() != "":
 		w.beat++
 		lease := &pb.Lease{Term: w.term.Config().Term, Beat: w.beat, Addresses: addresses, Idle: w.fleet.IdleHalf() && !w.drainsPin(), Allocation: w.cat.Stored.Allocation}
-		lease.Timesheet = w.keeper.Sheet()
+		lease.Timesheet = w.clock.Sheet()
 		if len(w.renewals) > 0 {
 			// The quickest, since one that spanned an outage or a freeze says nothing of the store's speed.
 			lease.WriteMs = slices.Min(w.renewals).Milliseconds()
 		}
 		w.renewing, w.renewed, w.asked = true, w.term.Now(), w.term.Now()
 		w.term.AskStore(&storejob.Renew{Stored: w.cat.Stored, Lease: lease, Began: w.term.Now()})
-	case w.witness.CheckStore(0) != nil:
+	case w.confirmer.CheckStore(0) != nil:
 		w.renewed = w.term.Now()
 	}
 }

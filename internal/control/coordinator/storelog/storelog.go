@@ -7,6 +7,7 @@ import (
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/roles"
@@ -14,7 +15,6 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/control/coordinator/timekeeper"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
@@ -27,12 +27,12 @@ type Writer struct {
 	term      *term.Term
 	fleet     *fleet.Fleet
 	roles     *roles.Roles
-	witness   *witness.Witness
+	confirmer *confirm.Confirmer
 	runs      *runs.Runs
 	copies    *copies.Copies
 	work      *storework.Work
 	collector *collect.Collector
-	keeper    *timekeeper.Keeper
+	clock     *timekeeper.Clock
 
 	appending   bool
 	appendError string // stands until an append succeeds, whatever else does
@@ -43,10 +43,10 @@ type Writer struct {
 }
 
 // New returns the Writer of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, wi *witness.Witness, ru *runs.Runs, cp *copies.Copies, wk *storework.Work, co *collect.Collector, tk *timekeeper.Keeper) *Writer {
+func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, wi *confirm.Confirmer, ru *runs.Runs, cp *copies.Copies, wk *storework.Work, co *collect.Collector, tk *timekeeper.Clock) *Writer {
 	return &Writer{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro,
-		witness: wi, runs: ru, copies: cp, work: wk, collector: co, keeper: tk,
+		confirmer: wi, runs: ru, copies: cp, work: wk, collector: co, clock: tk,
 		troubled: inheritedTrouble(tm.Catalog().Events, tm.Now()), leaseState: leaseState{unseenRun: tm.Catalog().Running().GetNumber()},
 	}
 }
@@ -103,7 +103,7 @@ func (w *Writer) noteStored() {
 	}
 	w.term.Log(&pb.Entry{Op: &pb.Entry_Stored{Stored: w.cat.Pending.Number}})
 	for _, k := range nowDurable {
-		w.witness.AwaitRecord(k)
+		w.confirmer.AwaitRecord(k)
 		w.work.AnnounceDurable(k)
 	}
 	w.collector.SweepSoon()

@@ -64,7 +64,7 @@ func (w *Work) drainOrder(k *pb.Checkpoint) []int {
 // drainBundle orders a holder that is not already at it to write one bundle.
 func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task) {
 	n := w.drainer(k, k.Record.Bundles[position], rivals)
-	if k.Thinned() && (len(rivals) > 0 || n != nil && w.failedLately(n)) || n != nil && w.holdersRefused(k.Record.Bundles[position]) {
+	if k.SingleCopy() && (len(rivals) > 0 || n != nil && w.failedLately(n)) || n != nil && w.holdersRefused(k.Record.Bundles[position]) {
 		n = w.relay(k.Record.Bundles[position], n, rivals)
 	}
 	if n == nil {

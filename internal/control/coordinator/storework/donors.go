@@ -15,7 +15,7 @@ func (w *Work) keepsDonors() *pb.Checkpoint {
 		if !w.copies.IsLocal(k.Record.Id) || !w.mayFinish(k) || !w.copies.Whole(k) {
 			continue
 		}
-		if health := w.copies.HealthOf(k); w.roles.OneDomain() || health.Exposed() > len(health.Short()) && !k.Thinned() {
+		if health := w.copies.HealthOf(k); w.roles.OneDomain() || health.Exposed() > len(health.Short()) && !k.SingleCopy() {
 			return k
 		}
 	}

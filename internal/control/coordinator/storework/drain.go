@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/inspect"
@@ -14,7 +15,6 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -38,7 +38,7 @@ type Work struct {
 	fleet     *fleet.Fleet
 	roles     *roles.Roles
 	copies    *copies.Copies
-	witness   *witness.Witness
+	confirmer *confirm.Confirmer
 	runs      *runs.Runs
 	tasks     *tasks.Tasks
 	inspector *inspect.Inspector
@@ -66,10 +66,10 @@ type Work struct {
 }
 
 // New returns the Work of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *witness.Witness, ru *runs.Runs, ts *tasks.Tasks, in *inspect.Inspector) *Work {
+func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *confirm.Confirmer, ru *runs.Runs, ts *tasks.Tasks, in *inspect.Inspector) *Work {
 	w := &Work{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp,
-		witness: wi, runs: ru, tasks: ts, inspector: in,
+		confirmer: wi, runs: ru, tasks: ts, inspector: in,
 	}
 	w.looks, w.writers = map[uint64]*look{}, map[uint64]*fleet.Node{}
 	w.drainMoved = w.term.Now() // a drain in hand may have moved until the last leader's end
@@ -297,9 +297,9 @@ func (w *Work) makeRoomInStore(k *pb.Checkpoint) {
 	}
 }
 
-// GiveUpThinned frees the memory of a thinned checkpoint. The drain starts again with the newest.
-func (w *Work) GiveUpThinned() {
-	if k := w.cat.Find(w.cat.Drain.Id); k.Thinned() && slices.Contains(k.Written, false) && w.cat.Policy().NextDrain(w.copies.Whole) != k {
+// GiveUpSingleCopy frees the memory of a thinned checkpoint. The drain starts again with the newest.
+func (w *Work) GiveUpSingleCopy() {
+	if k := w.cat.Find(w.cat.Drain.Id); k.SingleCopy() && slices.Contains(k.Written, false) && w.cat.Policy().NextDrain(w.copies.Whole) != k {
 		w.setDrain(nil, false)
 		w.term.StepAgain()
 	}

@@ -61,5 +61,5 @@ func (w *Work) AnnounceDurable(k *pb.Checkpoint) {
 	} else if last, stall := w.lastTookMs(); last > 0 && took > last {
 		event.TookMs, event.StallMs = took, min(w.lastStall.Milliseconds(), took-(last-stall))
 	}
-	w.witness.Announce(pb.Checkpoint_DURABLE, event)
+	w.confirmer.Announce(pb.Checkpoint_DURABLE, event)
 }

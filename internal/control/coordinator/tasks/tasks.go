@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/term"
-	"halyard.example/kedge/internal/control/coordinator/witness"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -64,11 +64,11 @@ func (t *Task) mayWaitFor(other *Task) bool {
 
 // Tasks is all that the nodes have been ordered to do.
 type Tasks struct {
-	cat     catalog.Catalog
-	term    *term.Term
-	fleet   *fleet.Fleet
-	copies  *copies.Copies
-	witness *witness.Witness
+	cat       catalog.Catalog
+	term      *term.Term
+	fleet     *fleet.Fleet
+	copies    *copies.Copies
+	confirmer *confirm.Confirmer
 
 	tasks    []*Task
 	lastTask uint64
@@ -80,8 +80,8 @@ type Tasks struct {
 }
 
 // New returns the Tasks of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *witness.Witness) *Tasks {
-	ts := &Tasks{cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, witness: wi}
+func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirmer) *Tasks {
+	ts := &Tasks{cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi}
 	fixed := int(ts.term.Settings().StoreSlots)
 	ts.slots, ts.turns, ts.stalled = newSlots(fixed), newSlots(fixed), map[uint64]time.Duration{}
 	return ts
@@ -96,7 +96,7 @@ func (ts *Tasks) Busy() int { return ts.slots.busy }
 // Start orders a task.
 func (ts *Tasks) Start(t *Task) {
 	ts.lastTask++
-	t.id, t.started, t.moved, t.orphaned = ts.witness.Token(ts.lastTask), ts.term.Now(), ts.term.Now(), !t.Node.Live()
+	t.id, t.started, t.moved, t.orphaned = ts.confirmer.Token(ts.lastTask), ts.term.Now(), ts.term.Now(), !t.Node.Live()
 	ts.tasks, loadOf(t.Node).tasks = append(ts.tasks, t), append(loadOf(t.Node).tasks, t)
 	t.Node.Touch()
 	ts.useSlot(t, 1)

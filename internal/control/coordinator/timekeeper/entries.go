@@ -10,7 +10,7 @@ import (
 )
 
 // see takes in an entry that is about to be applied.
-func (k *Keeper) see(entry *pb.Entry) {
+func (k *Clock) see(entry *pb.Entry) {
 	if begin := entry.GetBegin(); begin != nil {
 		k.begin(begin)
 	}
@@ -39,7 +39,7 @@ func (k *Keeper) see(entry *pb.Entry) {
 }
 
 // goesBack reports whether a verdict makes the run give up its work since a checkpoint.
-func (k *Keeper) goesBack(verdict *pb.Choice) bool {
+func (k *Clock) goesBack(verdict *pb.Choice) bool {
 	if !verdict.GetRestored() {
 		return false
 	}
@@ -52,7 +52,7 @@ func (k *Keeper) goesBack(verdict *pb.Choice) bool {
 }
 
 // open starts the sheet of a job that has none.
-func (k *Keeper) open() {
+func (k *Clock) open() {
 	if next, now := k.cat.Next, k.term.Now(); !k.begun() {
 		first := &pb.Timesheet{SinceUnixMs: now.UnixMilli(), Partial: next.Job != "", ResetAt: next.ResetAt, Epoch: k.cat.Epoch(), Allocation: next.Allocation}
 		first.FailedLaunch = k.sheet.FailedLaunch
@@ -60,7 +60,7 @@ func (k *Keeper) open() {
 	}
 }
 
-func (k *Keeper) begin(op *pb.Entry_Begin) {
+func (k *Clock) begin(op *pb.Entry_Begin) {
 	k.open()
 	k.catchUp()
 	k.news, k.skipped, k.undated, k.calls = true, 0, nil, map[uint64]int64{}
@@ -80,7 +80,7 @@ func (k *Keeper) begin(op *pb.Entry_Begin) {
 }
 
 // noteBreak dates a failure from the last word of a node that has gone silent, since the other ranks have waited for it since.
-func (k *Keeper) noteBreak() {
+func (k *Clock) noteBreak() {
 	var silent time.Duration
 	for _, p := range k.runs.Absent() {
 		silent = max(silent, k.term.Since(p.Node.Reported()))
@@ -90,7 +90,7 @@ func (k *Keeper) noteBreak() {
 }
 
 // stamp books what a checkpoint has cost, and writes in its record how much work it holds.
-func (k *Keeper) stamp(record *pb.Record) {
+func (k *Clock) stamp(record *pb.Record) {
 	s := k.sheet
 	k.noteCalls()
 	k.bookWaits()
@@ -108,7 +108,7 @@ func (k *Keeper) stamp(record *pb.Record) {
 
 // bookStartUp books and returns what a watched program's first checkpoint after a restore has taken beyond its usual pace.
 // Its start-up shows in no other way. held is the work at record, which may be the first to show that pace.
-func (k *Keeper) bookStartUp(record *pb.Record, held int64) (ms int64) {
+func (k *Clock) bookStartUp(record *pb.Record, held int64) (ms int64) {
 	s, before := k.sheet, k.cat.Find(k.sheet.Head).GetRecord()
 	starting, steps := s.Starting, float64(record.Step)-float64(before.GetStep())
 	switch s.Starting = false; {
@@ -134,7 +134,7 @@ func (k *Keeper) bookStartUp(record *pb.Record, held int64) (ms int64) {
 type undatedSet struct{ step, workAtCall int64 }
 
 // dateSet takes in when that was really written. A set is often known to be finished only once the next begins.
-func (k *Keeper) dateSet() {
+func (k *Clock) dateSet() {
 	s, set := k.sheet, k.undated
 	if set != nil && k.launcher.GetSetAgeMs() > 0 && k.launcher.SetStep == set.step {
 		s.HeadWorkMs = min(k.workAt(k.launcher.SetAgeMs+k.term.Since(k.launcherHeard).Milliseconds()), set.workAtCall)
@@ -143,7 +143,7 @@ func (k *Keeper) dateSet() {
 }
 
 // workAt returns the work as it stood a short time ago.
-func (k *Keeper) workAt(agoMs int64) int64 {
+func (k *Clock) workAt(agoMs int64) int64 {
 	if k.sheet.Open != timesheet.Work {
 		agoMs = max(0, agoMs-k.sheet.OpenMs)
 	}
@@ -151,7 +151,7 @@ func (k *Keeper) workAt(agoMs int64) int64 {
 }
 
 // costOf returns the most that a call has cost any node's ranks.
-func (k *Keeper) costOf(seq uint64) (pause, slowdown time.Duration) {
+func (k *Clock) costOf(seq uint64) (pause, slowdown time.Duration) {
 	for _, p := range k.runs.Parts() {
 		for _, a := range p.Attempts {
 			if a.Seq == seq {
@@ -166,14 +166,14 @@ func (k *Keeper) costOf(seq uint64) (pause, slowdown time.Duration) {
 }
 
 // wholeMs carries the rest over, since a pause is often shorter than a millisecond.
-func (k *Keeper) wholeMs(cost time.Duration) int64 {
+func (k *Clock) wholeMs(cost time.Duration) int64 {
 	cost += k.rest
 	k.rest = cost % time.Millisecond
 	return cost.Milliseconds()
 }
 
 // noteCalls notes the work at each new call, since the run may wait, end or fail before that is committed.
-func (k *Keeper) noteCalls() {
+func (k *Clock) noteCalls() {
 	settled := k.cat.Run.GetSettledSeq()
 	maps.DeleteFunc(k.calls, func(seq uint64, _ int64) bool { return seq <= settled })
 	for _, p := range k.runs.Parts() {
@@ -187,7 +187,7 @@ func (k *Keeper) noteCalls() {
 }
 
 // bookWaits books the time that ranks have spent in kedge_wait.
-func (k *Keeper) bookWaits() {
+func (k *Clock) bookWaits() {
 	s, waited := k.sheet, int64(0)
 	for _, p := range k.runs.Parts() {
 		waited = max(waited, p.WaitedMs)

@@ -22,8 +22,8 @@ const launcherGone = 3 * time.Second
 // A leader that takes no step for so many heartbeats, and is not replaced, was suspended with the whole job.
 const suspended = 10
 
-// Keeper has the sheet as of the last step. The catalog gets a copy when more has happened than that time has passed.
-type Keeper struct {
+// Clock has the sheet as of the last step. The catalog gets a copy when more has happened than that time has passed.
+type Clock struct {
 	cat      catalog.Catalog
 	term     *term.Term
 	fleet    *fleet.Fleet
@@ -46,9 +46,9 @@ type Keeper struct {
 	blamed        blame
 }
 
-// New returns the Keeper of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, ru *runs.Runs, rs *restores.Restores) *Keeper {
-	k := &Keeper{cat: tm.Catalog(), term: tm, fleet: fl, runs: ru, restores: rs, calls: map[uint64]int64{}}
+// New returns the Clock of a new leader.
+func New(tm *term.Term, fl *fleet.Fleet, ru *runs.Runs, rs *restores.Restores) *Clock {
+	k := &Clock{cat: tm.Catalog(), term: tm, fleet: fl, runs: ru, restores: rs, calls: map[uint64]int64{}}
 	k.sheet = timesheet.Of(timesheet.Newest(k.cat.Next, nil))
 	// Two machines' clocks are compared only if this one did not see the sheet arrive.
 	if k.at = tm.Config().SheetHeard; k.at.IsZero() {
@@ -59,30 +59,30 @@ func New(tm *term.Term, fl *fleet.Fleet, ru *runs.Runs, rs *restores.Restores) *
 }
 
 // Sheet returns the timesheet, or nil if no run has begun.
-func (k *Keeper) Sheet() *pb.Timesheet {
+func (k *Clock) Sheet() *pb.Timesheet {
 	if !k.begun() {
 		return nil
 	}
 	return k.sheet.Message()
 }
 
-func (k *Keeper) begun() bool {
+func (k *Clock) begun() bool {
 	return k.sheet.SinceUnixMs != 0 && k.sheet.ResetAt == k.cat.Next.ResetAt
 }
 
 // Hear takes in what `kedge run` says of itself, if a command is from that.
-func (k *Keeper) Hear(launcher *pb.Launcher) {
+func (k *Clock) Hear(launcher *pb.Launcher) {
 	if launcher != nil {
 		k.launcher, k.launcherHeard = launcher, time.Time{}
 	}
 }
 
 // Repeat logs the sheet again, so that a new voter can tell its age.
-func (k *Keeper) Repeat() { k.news = true }
+func (k *Clock) Repeat() { k.news = true }
 
 // Step books the time since the last. It reports whether the job has just stopped working or begun a run, which the store should
 // hear of at once: its agents may be about to end, and what it last heard would then mislead.
-func (k *Keeper) Step() (urgent bool) {
+func (k *Clock) Step() (urgent bool) {
 	if k.launcher != nil && k.launcherHeard.IsZero() {
 		k.launcherHeard, k.busy = k.term.Now(), k.term.Now()
 	}
@@ -113,7 +113,7 @@ func (k *Keeper) Step() (urgent bool) {
 }
 
 // catchUp brings the sheet up to now.
-func (k *Keeper) catchUp() {
+func (k *Clock) catchUp() {
 	passed := k.term.Since(k.at).Truncate(time.Millisecond)
 	if k.sheet.Epoch != k.cat.Epoch() {
 		k.bridge(passed)
@@ -125,7 +125,7 @@ func (k *Keeper) catchUp() {
 }
 
 // bridge books the time between the last word of an earlier epoch and this one.
-func (k *Keeper) bridge(gap time.Duration) {
+func (k *Clock) bridge(gap time.Duration) {
 	s, moved := k.sheet, k.sheet.Allocation != k.cat.Next.Allocation
 	if working := s.Open == timesheet.Work; !working || !k.outlived() {
 		if working && !s.Parted {
@@ -146,7 +146,7 @@ func (k *Keeper) bridge(gap time.Duration) {
 }
 
 // outlived reports whether the run of an earlier epoch still has all its ranks.
-func (k *Keeper) outlived() bool {
+func (k *Clock) outlived() bool {
 	var connected, size uint32
 	for _, n := range k.fleet.Live() {
 		r := n.Run(k.sheet.Run)
@@ -156,7 +156,7 @@ func (k *Keeper) outlived() bool {
 }
 
 // turn opens the account that fits how the job stands.
-func (k *Keeper) turn() {
+func (k *Clock) turn() {
 	s := k.sheet
 	ranksUp := k.runs.Newcomers() || k.runs.ConnectedRanks() > 0 && !k.runs.Failed()
 	if ranksUp || k.cat.Drain.Id != 0 || s.Open == timesheet.Work {
@@ -195,7 +195,7 @@ func (k *Keeper) turn() {
 }
 
 // working reports whether the ranks compute.
-func (k *Keeper) working() bool {
+func (k *Clock) working() bool {
 	run := k.cat.Running()
 	if k.givenUp() || run == nil {
 		return !k.givenUp() && k.cat.Run == nil && k.outlived()
@@ -207,26 +207,26 @@ func (k *Keeper) working() bool {
 }
 
 // givenUp reports whether `kedge run` says that the newest run has failed. A watched program's failure shows in no other way.
-func (k *Keeper) givenUp() bool { return k.launcher.GetFailedRun() == k.sheet.Run }
+func (k *Clock) givenUp() bool { return k.launcher.GetFailedRun() == k.sheet.Run }
 
 // recovering reports whether the job has yet to get over a failure in this allocation.
-func (k *Keeper) recovering() bool {
+func (k *Clock) recovering() bool {
 	return k.sheet.Open == timesheet.Relaunches || k.sheet.Open == timesheet.NodeWaits
 }
 
 // noteEnd is for a run that has ended. If it closed as soon after its last checkpoint as reports can tell, it left no work behind.
-func (k *Keeper) noteEnd() {
+func (k *Clock) noteEnd() {
 	if s := k.sheet; s.FailedRun == "" && k.cat.Run.GetSettledSeq() > 0 && !s.Watched {
 		s.Parted = s.Parted || s.Spent(timesheet.Work)-s.HeadWorkMs <= 2*k.fleet.Pace().Report().Milliseconds()
 	}
 }
 
-func (k *Keeper) hasFailedLaunch() bool {
+func (k *Clock) hasFailedLaunch() bool {
 	return k.launcher.GetFailedRun() != "" && k.launcher.FailedRun != k.sheet.FailedLaunch
 }
 
 // noteFailedLaunch has a launch that failed before any rank began a run stand for the newest run, so that it counts too.
-func (k *Keeper) noteFailedLaunch() {
+func (k *Clock) noteFailedLaunch() {
 	if s := k.sheet; k.hasFailedLaunch() {
 		// A script's runs have names of their own, and one of those may have been counted for this launch.
 		if counted := s.FailedRun != "" && s.FailedRun != s.FailedLaunch && k.recovering(); !counted && !k.working() && s.Run != k.launcher.FailedRun {
@@ -237,13 +237,13 @@ func (k *Keeper) noteFailedLaunch() {
 }
 
 // rolledBack reports whether a rollback has ended the newest run, whose launch then fails through no fault.
-func (k *Keeper) rolledBack() bool {
+func (k *Clock) rolledBack() bool {
 	run := k.cat.Run
 	return run.GetId() == k.sheet.Run && slices.ContainsFunc(k.cat.Checkpoints, func(c *pb.Checkpoint) bool { return catalog.IsRollback(c) && c.Version > run.GetVersion() })
 }
 
 // failLaunch takes back what was booked as a clean end, if the ranks closed before their launch failed.
-func (k *Keeper) failLaunch() {
+func (k *Clock) failLaunch() {
 	s := k.sheet
 	if s.FailedRun == s.Run || s.Parted && k.cat.Run.GetStop() {
 		return
@@ -256,7 +256,7 @@ func (k *Keeper) failLaunch() {
 }
 
 // explain blames a failure on the run's nodes that are down. Other ranks often die of that before the leader knows of it.
-func (k *Keeper) explain() {
+func (k *Clock) explain() {
 	if !k.recovering() || !k.fleet.AnyAbsent() {
 		return
 	}

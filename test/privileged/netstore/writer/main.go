@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/setup"
 )
 
 // beat keeps the writers nearly in step.

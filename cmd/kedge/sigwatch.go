@@ -1,0 +1,3 @@
+package main
+
+import _ "halyard.example/kedge/internal/launch/sigwatch" // `kedge sigwatch` never reaches main

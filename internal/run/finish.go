@@ -1,0 +1,134 @@
+package run
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/control/jobstate"
+	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/firststart"
+	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/store"
+)
+
+// conclude is the one way out of a job that has been supervised, whether that came to a result or to an error.
+func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result Result, err error) (Result, error) {
+	h := s.History()
+	switch {
+	case ctx.Err() != nil, result.Elsewhere, errors.Is(err, errAgentsEnded):
+	case err != nil:
+		if h.Launches > 0 || h.Serving && r.holdsOnlyCopies() {
+			_, undrained := r.drain(ctx, false)
+			err = errors.Join(err, undrained)
+		}
+	case h.Launches > 0 || h.Serving: // even with no launch, the nodes may hold what an earlier one could not drain
+		if err = r.finish(ctx, s, &result); errors.Is(err, errDeadline) {
+			result.LeaveUndrained(err, r.last)
+			err = nil
+		}
+		result.HeedHalt(r.halt.Load())
+		r.awaitRelease(ctx, err == nil && result.Outcome == Finished)
+	}
+	if !result.Ousted && (h.Launches > 0 || r.TakeOver && !result.Elsewhere && facts.HeldBy(r.last, r.site.allocation)) { // or else the outputs are another `kedge run`'s to move
+		err = cmp.Or(err, r.putOutputsInPlace(ctx, h.RunID, err == nil && result.Outcome == Finished, result.Durable != nil))
+	}
+	if !result.Ousted && h.Launches > 0 && result.Outcome == Stopped && result.Durable == nil && !r.watching() {
+		// Without this, the next `kedge files restore` asks the user.
+		_ = withStore(ctx, r.Store, timing.StoreRead, func(ctx context.Context, st store.Store) error {
+			return firststart.RecordStop(ctx, st, rankenv.LaunchPrefix+r.name)
+		})
+	}
+	if !result.Ousted && !errors.Is(context.Cause(ctx), errReplaced) && (h.Launches > 0 || r.waited || h.Last.GetFork() != "") {
+		last := lastPost(result, err, r.last, s)
+		if last.state == jobstate.Finished && r.verb == "import" {
+			last.state, last.reason = jobstate.Stopped, "a checkpoint was imported"
+		}
+		r.poster.post(last)
+	}
+	return result, err
+}
+
+// finish drains the job, and then completes its result with what the nodes and the store show.
+func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Result) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.starved = result.Starved
+	if r.Requeue && result.Outcome == Stopped && !result.Requeue && !result.Halted && len(r.signalsSoFar()) > 0 {
+		result.Requeue = slurm.WasPreemptedAtOnce(ctx)
+	}
+	if r.Requeue && result.Requeue {
+		go r.requeueAtTerm(ctx, *result)
+	}
+	if result.Outcome == Stopped {
+		r.awaitFirstSave(ctx, r.Requeue && result.Requeue)
+	}
+	if r.SameNodes && result.Outcome == Stopped && !result.Starved && !result.Undecided && r.leaveOnDisks(ctx, s, result) {
+		result.CreditLastSave()
+		return nil
+	}
+	if result.Outcome != Finished {
+		result.Durable, err = r.drain(ctx, false)
+		needless := errors.Is(err, errStill) && !result.Undecided && r.drained
+		if result.Outcome == GaveUp && errcode.CodeOf(err) == errcode.Unreachable || result.Outcome == Stopped && needless {
+			result.Reason += ". Nothing could be drained: " + err.Error() // which is likely why it ended
+			return nil
+		}
+		if result.CreditLastSave(); err != nil {
+			return err
+		}
+		if result.Undecided || r.Requeue && result.Requeue {
+			status, _ := r.tellingStatus(ctx) // without one, the result stands
+			s.Reconsider(result, status)
+		}
+		if result.Outcome != Finished {
+			return nil
+		}
+	}
+	if result.Durable, err = r.drain(ctx, r.Clean); err != nil {
+		return err
+	}
+	status, err := r.tellingStatus(ctx)
+	if err != nil {
+		return fmt.Errorf("it is not known whether the last checkpoint and every pin are durable: %w", err)
+	}
+	// A clean reads the store's copies back, and may have found damage.
+	if damaged := facts.NoLongerDurable(status, result.Durable.GetId()); len(damaged) > 0 {
+		result.Durable = nil
+		return fmt.Errorf("the store has no whole copy of %s any more; keep the nodes' disks, and run `kedge verify` with agents on them", facts.Describe(damaged...))
+	}
+	events, err := result.Confirm(status)
+	for _, e := range events {
+		r.emit(e)
+	}
+	if stranded := operator.Stranded(status, result.Durable.GetId()); err == nil && stranded != nil {
+		return fmt.Errorf("the job finished, but %w", stranded)
+	}
+	return err
+}
+
+// holdsOnlyCopies reports whether a saved checkpoint may end with this process. Only the allocation's end or a third signal then ends it.
+func (r *runner) holdsOnlyCopies() bool {
+	return r.site.agents.starting() && facts.HeldBy(r.last, r.site.allocation) && facts.OnlyInMemory(r.last)
+}
+
+// goOnWithSurvivors does what `kedge recover` would for this allocation's agents, which wait for most of their nodes. That
+// wait keeps a job that may still run there from being forked. This one's launch has been ended, and no other can follow but from here.
+func (s *site) goOnWithSurvivors(ctx context.Context, status *pb.Status) error {
+	s.emit(Event{Kind: "agents", Text: "most nodes are gone, so going on with the copies of " + facts.List(facts.NamesUp(status))})
+	return recoverWithSurvivors(ctx, s.Store)
+}
+
+func recoverWithSurvivors(ctx context.Context, store string) error {
+	ctx, cancel := context.WithTimeout(ctx, waits.StillLimit)
+	defer cancel()
+	return ask(ctx, store, &pb.Command{Verb: pb.Command_RECOVER})
+}

@@ -1,0 +1,210 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/control/jobstate"
+	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/store"
+)
+
+// errAfresh has Run begin again, as a plain start.
+var errAfresh = errors.New("starting the agents again, with nobody to take over from")
+
+// findPredecessor makes a plain start of a take-over, if the store's last allocation is known to have ended.
+func (r *runner) findPredecessor(ctx context.Context) error {
+	if r.chain.follows() {
+		return nil
+	} else if status := peek(ctx, r.Store); status != nil {
+		r.predecessor = status.Allocation // it may end before this one's agents are up
+		return nil
+	}
+	entry, err := lastEntry(ctx, r.Store)
+	if err != nil || entry.GetAllocation() == "" {
+		r.TakeOver = err != nil
+		return err
+	}
+	fate, word := r.enquire(ctx, entry.Allocation)
+	r.predecessor, r.TakeOver = entry.Allocation, fate <= supervisor.Alive && word == supervisor.NoWord
+	return nil
+}
+
+// lastEntry returns that of a store's log, or nil if it was made before the store was copied here.
+func lastEntry(ctx context.Context, location string) (entry *pb.Ledger, err error) {
+	err = withStore(ctx, location, timing.StoreRead, func(ctx context.Context, st store.Store) error {
+		here, err := st.Location(ctx)
+		if err != nil {
+			return err
+		}
+		if entry, err = ledger.Read(ctx, st); entry.GetLocation() != here {
+			entry = nil
+		}
+		return err
+	})
+	return entry, err
+}
+
+// custody is status for a supervisor, which may have to wait while the job is with another allocation.
+func (r *runner) custody(ctx context.Context, away bool) (*pb.Status, error) {
+	r.guest = away
+	status, err := r.poller.status(ctx)
+	if status == nil && (away || r.tenure > 0 && r.site.agents.gone()) { // another allocation may have finished the job, and gone
+		entry, _ := lastEntry(ctx, r.Store)
+		switch holder := entry.GetAllocation(); {
+		case holder == "" || holder == r.site.allocation:
+		case slices.Contains(entry.Handover.GetDonors(), r.site.allocation) && !r.hasFinished(ctx):
+		case away:
+			return &pb.Status{Epoch: entry.Epoch, Allocation: holder, MissedDonors: entry.MissedDonors}, nil
+		case entry.Epoch > uint64(r.tenure): // its agents would be started again, and find the store free
+			r.withdraw()
+			return nil, errReplaced
+		}
+	}
+	if r.tenure.endedBy(status, r.site.allocation) && !away && !facts.Donates(status, r.site.shape.Allocation) {
+		r.withdraw()
+		return nil, errReplaced
+	}
+	return status, err
+}
+
+func (r *runner) hasFinished(ctx context.Context) bool {
+	last, _ := r.lastNotice(ctx, timing.StoreRead)
+	return last.GetState() == jobstate.Finished
+}
+
+// heirsFate reports, of a job that has come back, whether a Slurm job may still run its model, and whether it has finished there.
+func (r *runner) heirsFate(ctx context.Context, h supervisor.History, status *pb.Status) (runs, finished bool) {
+	if h.Heir == "" || !facts.HeldBy(status, r.site.allocation) || status.Epoch == h.Last.GetEpoch() {
+		return false, false
+	}
+	fate, _ := r.enquire(ctx, h.Heir)
+	last, err := r.lastNotice(ctx, timing.StoreRead) // that it has stopped may be this one's own word
+	unknown := err != nil && !errors.Is(err, ledger.ErrDamaged)
+	return unknown || fate == supervisor.Alive && last.GetState() != jobstate.GaveUp, last.GetState() == jobstate.Finished
+}
+
+// awaitRelease keeps the agents until they have let the last allocation go, which would otherwise take the job back.
+// They do so only for a job that has resumed or was halted. One can finish without resuming, as when its script finds nothing left to do.
+func (r *runner) awaitRelease(ctx context.Context, finished bool) {
+	ctx, cancel := context.WithTimeout(ctx, waits.JoinWait)
+	defer cancel()
+	stays := finished || r.last.GetHaltUnixMs() != 0 || r.last.GetRun().GetRestoredId()+r.last.GetRun().GetLastId() > 0
+	for stays && r.last.GetHandover() != nil && rpc.Sleep(ctx, waits.PollEvery) {
+		if finished && r.last.HaltUnixMs == 0 {
+			_, _ = r.client.Do(ctx, &pb.Command{Verb: pb.Command_HALT}) // it is repeated until the status shows it
+		}
+		_, _ = r.status(ctx) // an answer replaces r.last
+	}
+}
+
+// awaitJob returns once this allocation has the job and may launch it, or with a result if it never will.
+func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	background.Go(func() { operator.Watch(ctx, r.Store, r.wake) })
+	r.guest = true
+	defer func() { r.guest, r.last = false, nil }()
+	lobby := supervisor.NewLobby(r.supervision(), r.site.shape, r.predecessor, r.chain.follows(), time.Now())
+	var g supervisor.Glimpse
+	for enquired := (time.Time{}); ; {
+		var err error
+		if g.Status, err = r.poller.status(ctx); r.site.agents.gone() && len(r.signalsSoFar()) == 0 {
+			return nil, r.site.agents.explain(err)
+		}
+		r.site.agents.revive(facts.Own(g.Status, r.site.allocation), time.Now())
+		if other := lobby.Doubts(g.Status); other == "" {
+			enquired = time.Time{}
+		} else if time.Since(enquired) > waits.RetryEvery {
+			g.Fate, g.Word = r.enquire(ctx, other)
+			enquired = time.Now()
+		}
+		g.Now, g.Signals, g.AllocationEnd = time.Now(), r.signalsSoFar(), r.allocationEnd()
+		e := lobby.Decide(g)
+		for _, event := range e.Events {
+			r.emit(event)
+		}
+		if e.Afresh {
+			r.TakeOver = false
+			return nil, errAfresh
+		} else if e.Enter || e.Result != nil || e.Err != nil {
+			return e.Result, e.Err
+		} else if e.Ask != nil {
+			ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
+			_, _ = r.client.Do(ctx, e.Ask) // it is repeated, and the status shows who has the job
+			cancel()
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-r.wake:
+		case <-time.After(waits.PollEvery + time.Duration(len(g.Status.GetNodes()))*waits.PollPerNode):
+		}
+	}
+}
+
+// enquire asks the scheduler what has become of another allocation, and then the store what its `kedge run` said last.
+func (r *runner) enquire(ctx context.Context, allocation string) (fate supervisor.Fate, word supervisor.Word) {
+	if r.inSlurm() {
+		ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+		defer cancel()
+		fate = slurm.FateOf(ctx, allocation)
+	}
+	last, err := r.lastNotice(ctx, timing.StoreWork)
+	if err != nil && !errors.Is(err, ledger.ErrDamaged) { // nothing follows from its end until its word is known
+		return supervisor.Alive, supervisor.NoWord
+	} else if last.GetOffered() {
+		return fate, supervisor.NoWord
+	}
+	switch last.GetState() {
+	case jobstate.Finished:
+		word = supervisor.SaidFinished
+	case jobstate.Stopped, jobstate.OutOfNodes, jobstate.GaveUp:
+		word = supervisor.SaidStopped
+	}
+	return fate, word
+}
+
+// handOver gives the job away, once the last launch has no process left. Only the leader's own word counts as a
+// failure, since the job is then relaunched here.
+func (r *runner) handOver(ctx context.Context, last *process.Job, posted <-chan struct{}, command *pb.Command) *supervisor.Exit {
+	leader, err := operator.Dial(ctx, r.Store)
+	if err != nil {
+		last.End()
+		return &supervisor.Exit{Failure: err.Error()} // nothing has been sent
+	}
+	defer leader.Close()
+	// An empty command finds the leader during the waits below.
+	var search sync.WaitGroup
+	defer search.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	search.Go(func() { _, _ = leader.Do(ctx, &pb.Command{}) })
+	if last.End(); !r.site.slurm.AwaitOrphans(ctx, r.NodeWait) {
+		return &supervisor.Exit{Failure: "Slurm could not be told to end the last launch"}
+	}
+	select {
+	case <-posted:
+	case <-time.After(waits.PeekTimeout): // the heir then allows for stray ranks
+	}
+	for ; ctx.Err() == nil; rpc.Sleep(ctx, waits.PostRetry) {
+		if answer, _ := leader.Do(ctx, command); answer != nil {
+			return &supervisor.Exit{Failure: answer.Error}
+		}
+	}
+	return &supervisor.Exit{}
+}

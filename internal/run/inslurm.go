@@ -1,0 +1,74 @@
+package run
+
+import (
+	"context"
+
+	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/slurm"
+)
+
+// inSlurm reports whether Slurm starts the ranks. Hosts that a shell reaches need not be the job's, but srun knows no others.
+func (c *Config) inSlurm() bool {
+	return slurm.Inside() && c.LocalDir == "" && (len(c.Hosts) == 0 || len(c.Shell) == 0 || mpi.IsSrun(c.Command[0]))
+}
+
+func (s *site) openSlurm(ctx context.Context) (err error) {
+	request := slurm.Request{Launcher: s.launcher, Args: s.Command[1:], Ranks: s.shape.Ranks, Spares: s.Spares,
+		Hosts: s.Hosts, Member: s.Ensemble.Place != "", Ensemble: s.Ensemble.Place, Nodes: s.Ensemble.Nodes, Watched: s.watching(), Kedge: s.Kedge, Emit: s.emit}
+	if !s.SameNodes {
+		request.DrainedStore = s.Store
+	}
+	if s.slurm, s.shape, err = slurm.Open(ctx, request); err != nil {
+		return err
+	}
+	start, probe := s.slurmAgents, s.slurmStep
+	if len(s.Hosts) > 0 && len(s.Shell) > 0 {
+		start, probe = s.shellAgents, s.shellAgents
+	}
+	if request.Member {
+		s.reserve = &reserve{site: s, allocation: s.slurm.Name(), start: start, probe: probe}
+		return s.join(ctx, s.slurm.Name(), s.shape.Names, len(s.shape.Counts))
+	}
+	s.Spares = len(s.shape.Names) - len(s.shape.Counts)
+	return s.openHosts(ctx, s.shape.Names, s.slurmAllocation(ctx), start, s.emit)
+}
+
+// slurmAllocation names the agents. Another cluster, or a new one, may have given the store's last job the same ID. Under that name they would wait for its nodes.
+func (s *site) slurmAllocation(ctx context.Context) string {
+	name := s.slurm.Name()
+	entry, _ := lastEntry(ctx, s.Store) // the start reads the store again, and waits for it
+	if entry.GetAllocation() != name {
+		return name
+	}
+	for _, node := range entry.Roster {
+		if s.slurm.Job().Has(node.Name) {
+			return name
+		}
+	}
+	if peek(ctx, s.Store) != nil { // agents that were started by hand may have any names
+		return name
+	}
+	return name + ".again"
+}
+
+func (s *site) slurmAgents(hosts, argv []string) (commands []tethered, err error) {
+	for _, own := range s.slurm.ByComponent(hosts) {
+		step, err := s.slurmStep(own, argv)
+		if err != nil {
+			return nil, err
+		}
+		commands = append(commands, step...)
+	}
+	return commands, nil
+}
+
+// slurmStep is for the hosts of one component.
+func (s *site) slurmStep(hosts, argv []string) ([]tethered, error) {
+	const named = `exec "$@" --name "$SLURMD_NODENAME" --host "$SLURMD_NODENAME"`
+	cmd := s.slurm.Job().OwnSrun(context.Background(), "kedge-agent", hosts, append([]string{"sh", "-c", named, "sh"}, argv...)...)
+	rope, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	return []tethered{{cmd, rope, hosts}}, nil
+}

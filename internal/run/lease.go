@@ -1,0 +1,59 @@
+package run
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/store"
+)
+
+// pulse changes for as long as some leader reaches the store.
+type pulse struct{ epoch, term, beat uint64 }
+
+// readPulse returns nil if the store does not answer.
+func readPulse(ctx context.Context, location string, limit time.Duration) *pulse {
+	var p pulse
+	if withStore(ctx, location, limit, func(ctx context.Context, st store.Store) error {
+		entry, err := ledger.Read(ctx, st)
+		if err != nil {
+			return err
+		}
+		lease, err := ledger.ReadLease(ctx, st, entry)
+		p = pulse{entry.Epoch, lease.GetTerm(), lease.GetBeat()}
+		return err
+	}) != nil {
+		return nil
+	}
+	return &p
+}
+
+// leaseWatch tells a cluster that has died from one that only this machine cannot reach, and whose job may be saving.
+type leaseWatch struct {
+	last  *pulse
+	since time.Time
+}
+
+// still returns an observation's LeaseStill.
+func (w *leaseWatch) still(ctx context.Context, location string, o supervisor.Observation) time.Duration {
+	var now *pulse
+	if o.Status == nil {
+		now = readPulse(ctx, location, waits.PeekTimeout)
+	}
+	if now != nil && !takesRenewals(ctx, location) { // a lease that nobody could renew proves nothing
+		now = nil
+	}
+	if now == nil || w.last == nil || *now != *w.last || o.Asleep > waits.OustWait {
+		w.last, w.since = now, time.Now()
+	}
+	return time.Since(w.since)
+}
+
+func takesRenewals(ctx context.Context, location string) bool {
+	return withStore(ctx, location, waits.PeekTimeout, func(ctx context.Context, st store.Store) error {
+		return ledger.ProbeLease(ctx, st, rand.Uint64())
+	}) == nil
+}

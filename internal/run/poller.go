@@ -1,0 +1,127 @@
+package run
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// poller asks for the status. A client takes seconds to give up a frozen leader,
+// so while an answer is late, new clients look for a successor.
+type poller struct {
+	store   string
+	client  *operator.Client      // the last to get an answer
+	last    *pb.Status            // and that answer
+	drained bool                  // the store had all that was due, by the last answer that could tell
+	halt    atomic.Int64          // the last HaltUnixMs that any has had
+	found   chan *operator.Client // set while a search is under way
+	guest   bool                  // the job may be with another allocation, so this process does not supervise it
+
+	// These are for the job's timesheet, as in pb.Launcher.
+	started   time.Time
+	failedRun string
+	watches   bool
+	lastSet   func() *watchedSet
+}
+
+func (p *poller) status(ctx context.Context) (*pb.Status, error) {
+	select {
+	case client := <-p.found:
+		if p.found = nil; client != nil {
+			p.client.Close()
+			p.client = client
+		}
+	default:
+	}
+	status, err := p.poll(ctx)
+	if err != nil && p.found == nil {
+		p.found = make(chan *operator.Client)
+		go search(ctx, p.store, p.found)
+	}
+	return status, err
+}
+
+// search delivers a client that has reached the leader, or nil. On a slow store, that takes longer than any poll.
+func search(ctx context.Context, store string, found chan<- *operator.Client) {
+	defer close(found)
+	ctx, cancel := context.WithTimeout(ctx, timing.StoreWork)
+	defer cancel()
+	client, err := operator.Dial(ctx, store)
+	if err != nil {
+		return
+	}
+	if _, err := client.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true}); err == nil {
+		select {
+		case found <- client:
+			return
+		case <-ctx.Done():
+		}
+	}
+	client.Close()
+}
+
+func (p *poller) poll(ctx context.Context) (*pb.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
+	defer cancel()
+	type reply struct {
+		client *operator.Client
+		answer *pb.Answer
+		err    error
+	}
+	replies, open := make(chan reply), 0
+	launcher := &pb.Launcher{AgeMs: time.Since(p.started).Milliseconds(), FailedRun: p.failedRun, Watches: p.watches}
+	question := &pb.Command{Verb: pb.Command_STATUS, Brief: true}
+	if !p.guest {
+		question.Supervising, question.Launcher = true, launcher
+	}
+	if p.lastSet != nil && p.lastSet() != nil {
+		set := p.lastSet()
+		launcher.SetStep, launcher.SetAgeMs = set.step, time.Since(set.written).Milliseconds()
+	}
+	ask := func(client *operator.Client) {
+		open++
+		go func() {
+			answer, err := client.Do(ctx, question)
+			replies <- reply{client, answer, err}
+		}()
+	}
+	hedge := time.NewTicker(waits.HedgeEvery)
+	defer hedge.Stop()
+	// The old client is kept if none answers: it alone can find a leader while the store is out.
+	best, others := reply{client: p.client}, []*operator.Client{p.client}
+	for ask(p.client); open > 0; {
+		select {
+		case <-hedge.C:
+			if ctx.Err() != nil {
+				continue
+			}
+			if client, err := operator.Dial(ctx, p.store); err == nil {
+				others = append(others, client)
+				ask(client)
+			}
+		case r := <-replies:
+			if open--; best.answer == nil && (r.err == nil || r.client == p.client) {
+				best = r
+			}
+			if r.err == nil {
+				cancel()
+			}
+		}
+	}
+	for _, client := range others {
+		if client != best.client {
+			client.Close()
+		}
+	}
+	p.client, p.last = best.client, cmp.Or(best.answer.GetStatus(), p.last)
+	p.drained = p.last != nil && !facts.Undrained(p.last) && (p.drained || p.last.Waiting == "")
+	p.halt.Store(cmp.Or(p.last.GetHaltUnixMs(), p.halt.Load()))
+	return best.answer.GetStatus(), best.err
+}

@@ -1,0 +1,172 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/jobstate"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/store"
+)
+
+// post is what `kedge status` is to say of the job.
+type post struct {
+	state, reason   string
+	last            *pb.Status
+	strays, offered bool // as in pb.Notice
+	left            *pb.Left
+	written         chan struct{} // if set, is closed once the store has it
+}
+
+// poster writes posts to the store in order, and never holds up a relaunch: a newer one replaces one that waits.
+type poster struct {
+	next            chan post
+	startUp         atomic.Int64               // as in pb.Notice
+	closed          atomic.Bool                // likewise
+	reached         atomic.Pointer[pb.Outcome] // likewise
+	latest          post
+	mute            bool // it writes nothing
+	done, abandoned chan struct{}
+	refused         atomic.Bool // the last write, for a reason that will not pass
+}
+
+func startPoster(ctx context.Context, location string, before *pb.Notice, ranksStay func() uint64) (*poster, error) {
+	st, err := store.Open(location)
+	if err != nil {
+		return nil, err
+	}
+	p := &poster{next: make(chan post, 1), done: make(chan struct{}), abandoned: make(chan struct{})}
+	p.startUp.Store(before.GetStartUpMs())
+	go func() {
+		defer close(p.done)
+		defer st.Close()
+		var due post
+		var retry <-chan time.Time
+		for posts := p.next; posts != nil || retry != nil; {
+			select {
+			case <-retry:
+			case next, open := <-posts:
+				if open {
+					due = next
+				} else if posts = nil; retry == nil {
+					return
+				}
+			case <-p.abandoned:
+				return
+			}
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waits.PostTimeout)
+			n := &pb.Notice{State: due.state, Reason: strings.ToValidUTF8(due.reason, "?"), RanksStay: ranksStay(), Strays: due.strays,
+				StartUpMs: p.startUp.Load(), Left: due.left, Closed: p.closed.Load(), Reached: p.reached.Load(), Offered: due.offered}
+			if n.Left == nil && facts.NewestDurable(due.last).GetId() < before.GetLeft().GetId() {
+				n.Left = before.Left
+			}
+			err := jobstate.PostWith(ctx, st, due.last, n)
+			p.refused.Store(err != nil && (!isOutage(err) || errcode.CodeOf(err) == errcode.NoRoom))
+			if retry = nil; err != nil && !errors.Is(err, jobstate.ErrOusted) {
+				retry = time.After(waits.PostRetry)
+			} else if due.written != nil {
+				close(due.written)
+			}
+			cancel()
+		}
+	}()
+	return p, nil
+}
+
+func (p *poster) post(next post) {
+	if p.mute {
+		return
+	}
+	select {
+	case <-p.next:
+	default:
+	}
+	p.latest = next
+	p.next <- next
+}
+
+// timeStartUp repeats the latest post, if a start-up has just been timed.
+func (p *poster) timeStartUp(took time.Duration) {
+	if ms := took.Milliseconds(); ms > 0 && p.startUp.Swap(ms) != ms {
+		p.post(p.latest)
+	}
+}
+
+// noteClosed repeats the latest post if that has changed, since this process may not live to write a last one.
+func (p *poster) noteClosed(closed bool, last *pb.Status) {
+	further := closed && facts.Newest(last).GetId() > facts.Newest(p.latest.last).GetId()
+	if (p.closed.Swap(closed) != closed || further) && p.latest.state == jobstate.Running {
+		p.latest.last = last
+		p.post(p.latest)
+	}
+}
+
+// closePoster gives the last post a moment to be written. That the job has finished is waited for as a
+// drain is, since an allocation that waits for the job would otherwise run it again.
+func (r *runner) closePoster(ctx context.Context) {
+	p, signals := r.poster, len(r.signalsSoFar())
+	close(p.next)
+	defer close(p.abandoned)
+	for began, told := time.Now(), false; ; told = true {
+		select {
+		case <-p.done:
+			return
+		case <-time.After(waits.PostTimeout):
+		}
+		over := time.Since(began) > r.NodeWait || !r.Deadline.IsZero() && time.Now().After(r.Deadline)
+		if p.latest.state != jobstate.Finished || p.refused.Load() || over || ctx.Err() != nil || len(r.signalsSoFar()) > signals {
+			return
+		} else if !told {
+			r.emit(Event{Kind: "wait", Text: "waiting for the store to record that the job has finished"})
+		}
+	}
+}
+
+// lastNotice returns that of the job's last `kedge run`, if any.
+func (c *Config) lastNotice(ctx context.Context, limit time.Duration) (n *pb.Notice, err error) {
+	err = withStore(ctx, c.Store, limit, func(ctx context.Context, st store.Store) (err error) {
+		n, err = jobstate.Last(ctx, st)
+		return err
+	})
+	return n, err
+}
+
+// lastRun also reports whether that one may have left ranks behind, as when its own node died. A damaged notice cannot deny that, nor show that the job came to its end.
+func (c *Config) lastRun(ctx context.Context) (n *pb.Notice, leftRunning bool, err error) {
+	limit := timing.StoreRead
+	if c.TakeOver { // it has the job by now, and to begin again would give that back
+		limit = timing.StoreWork
+	}
+	if n, err = c.lastNotice(ctx, limit); errors.Is(err, ledger.ErrDamaged) {
+		return &pb.Notice{State: jobstate.Running}, true, nil
+	} else if err != nil {
+		return nil, false, fmt.Errorf("%w: %w", errStoreSilent, err)
+	}
+	cutShort := slices.Contains([]string{jobstate.Running, jobstate.Waiting, jobstate.OutOfNodes}, n.GetState())
+	return n, cutShort || n.GetStrays(), nil
+}
+
+// lastPost describes the end of a job.
+func lastPost(r Result, err error, last *pb.Status, s supervisor.Supervisor) post {
+	p := post{reason: r.Reason, last: last, strays: s.LeavesStrays(), left: r.Left}
+	switch {
+	case err != nil && errcode.CodeOf(err) != errcode.Unsafe: // status tells of missed pins for as long as they stand
+		p.state, p.reason = jobstate.GaveUp, err.Error()
+	case r.Starved:
+		p.state = jobstate.OutOfNodes
+	default:
+		p.state = map[Outcome]string{Finished: jobstate.Finished, Stopped: jobstate.Stopped, GaveUp: jobstate.GaveUp}[r.Outcome]
+	}
+	return p
+}

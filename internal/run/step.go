@@ -1,0 +1,125 @@
+package run
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"halyard.example/kedge/internal/adapt/outputs"
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/slurm"
+)
+
+// stepStarted is left in the scratch directory by the first Step.
+const stepStarted = "step-started"
+
+// Step becomes a launcher of a job's script, on the nodes of the launch that started the script.
+func Step(command []string) error {
+	l, args := mpi.LauncherOf(command[0]), command[1:]
+	if l <= mpi.Script {
+		return errcode.New(errcode.Invalid, "kedge launch cannot place the ranks of %s; put it straight before srun, mpirun or mpiexec", command[0])
+	}
+	path, err := exec.LookPath(command[0])
+	if err != nil && !errors.Is(err, exec.ErrDot) {
+		return errcode.New(errcode.Invalid, "%w", err)
+	}
+	if run := os.Getenv("KEDGE_RUN"); strings.HasPrefix(run, rankenv.LaunchPrefix) { // each step is a run of its own
+		os.Setenv("KEDGE_RUN", run+"+s"+strings.ToLower(rand.Text()[:8]))
+	}
+	process.Setenv(outputs.StepEnv(l, args))
+	if hostfile := os.Getenv(hostfileVariable); hostfile != "" {
+		if arg, ok := l.PlacesItself(args); ok {
+			return ownHosts(arg, command[0])
+		} else if args, err = prepareStep(l, args, hostfile); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("start %s: %w", path, syscall.Exec(path, slices.Concat(command[:1], args), os.Environ()))
+}
+
+// prepareStep sets a launcher's environment in this process, and returns its arguments.
+func prepareStep(l mpi.Launcher, args []string, hostfile string) ([]string, error) {
+	text, err := os.ReadFile(hostfile)
+	if err != nil {
+		return nil, errcode.New(errcode.Invalid, "use kedge launch in the script that kedge run starts, or unset %s: %w", hostfileVariable, err)
+	}
+	if isUnplaced("KEDGE_RUN=" + os.Getenv("KEDGE_RUN")) {
+		os.Unsetenv("KEDGE_RUN")
+	}
+	launched, scratch := strings.Fields(string(text)), filepath.Dir(hostfile)
+	var job slurm.Job
+	if slurm.Inside() {
+		if job, err = slurm.ThisJob(); err != nil {
+			return nil, err
+		}
+		process.Setenv(slurm.StepEnv(l))
+		if args, err = keepOrder(l, args, job, launched, scratch); err != nil {
+			return nil, err
+		}
+	}
+	if l != mpi.Srun {
+		args, err = prepareMpirun(l, args, launched, scratch, job != nil)
+	} else if job != nil {
+		args, err = prepareSrun(job, args, launched, hostfile)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return args, os.WriteFile(filepath.Join(scratch, stepStarted), nil, 0o600)
+}
+
+func prepareSrun(job slurm.Job, args, launched []string, hostfile string) ([]string, error) {
+	kedge, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	args, err = job.PrepareSrun(args, launched, hostfile)
+	return slurm.WithSigwatch(args, kedge), err
+}
+
+func prepareMpirun(l mpi.Launcher, args, launched []string, scratch string, inSlurm bool) ([]string, error) {
+	if err := l.CheckCounts("mpirun", args); err != nil {
+		return nil, err
+	}
+	args = l.Counted(args, len(launched))
+	n := l.RankOption(args)
+	if n > len(launched) {
+		return nil, errcode.New(errcode.Invalid, "mpirun is told to start %d ranks, but the job has %d besides its spares'; leave out -n, or give kedge run --ranks %d", n, len(launched), n)
+	}
+	dir, err := os.MkdirTemp(scratch, "step-") // steps may run side by side
+	if err != nil {
+		return nil, err
+	}
+	if inSlurm && l == mpi.Mpirun {
+		process.Setenv(mpi.HydraEnv(args, launched[:n]))
+	}
+	return mpi.PlaceMpirun(l, args, launched[:n], nil, dir)
+}
+
+// mustUseStep reports whether a Slurm script's plain srun would start other ranks than the job's. With --launcher, the user vouches for them.
+func (s *site) mustUseStep() bool {
+	return s.launcher == mpi.Script && !s.Launcher && (s.Spares > 0 || s.Ranks > 1 || s.reserve != nil || len(s.Hosts) > 0) // a program of one rank needs no srun
+}
+
+func isUnplaced(variable string) bool {
+	return strings.HasPrefix(variable, "KEDGE_RUN="+rankenv.UnplacedPrefix)
+}
+
+// admitSet does for a watched program, which calls no agent, what agents do for an unplaced run.
+// Files on the nodes go back to their slots, and a rank elsewhere would silently lose its own, so there --launcher is not enough.
+func (s *site) admitSet(onNodes bool) error {
+	bySlot := onNodes && s.launcher == mpi.Script && s.inSlurm() && len(s.shape.Names) > 1
+	if (s.mustUseStep() || bySlot) && !hasNote(s.scratch, stepStarted) {
+		return rankenv.ErrUnplaced
+	}
+	return nil
+}

@@ -1,0 +1,209 @@
+package run
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/adapt/watched"
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/store"
+)
+
+func (c *Config) watching() bool { return len(c.Watch.Restart) > 0 }
+
+// watchers are the processes that are a watched program's ranks: one on each of its nodes.
+type watchers struct {
+	*process.Job
+	nodes           []watched.Node
+	orders, reports []io.Closer
+	reading         bool // they have put the checkpoint back
+}
+
+// watchedSet is a set of restart files whose save has begun.
+type watchedSet struct {
+	step    int64
+	written time.Time
+}
+
+// roster has the names of the nodes that have run the program.
+type roster []string
+
+// note takes a launch, and reports whether it lacks a node that may still have ranks.
+func (r *roster) note(p supervisor.Plan) bool {
+	if len(*r) == 0 && p.Renew {
+		*r = roster{""} // for those of an earlier `kedge run`
+	}
+	for _, node := range p.Nodes {
+		*r = append(*r, node.Name)
+	}
+	slices.Sort(*r)
+	*r = slices.Compact(*r)
+	return len(*r) > len(p.Nodes)
+}
+
+// launchWatched returns a job that puts the checkpoint back, runs the program, and saves its sets.
+func (s *site) launchWatched(p supervisor.Plan, env []string) *process.Job {
+	lostNodes := s.roster.note(p)
+	return process.Go(func(ctx context.Context, done func(supervisor.Exit)) {
+		// A child gets its parent-death signal when the thread that started it ends.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		w := &watchers{Job: process.New(process.Options{Gentle: true, Orphaned: s.slurm.Adopter()})}
+		defer w.stop()
+		e := s.runWatched(ctx, w, p, env, lostNodes)
+		// A relaunch need not wait for watchers that only read. With a node lost, they take seconds to end.
+		if e.Failure == "" || !w.reading {
+			w.stop()
+		}
+		done(e)
+	})
+}
+
+func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, env []string, lostNodes bool) supervisor.Exit {
+	failed := func(err error) supervisor.Exit {
+		final := slices.Contains([]errcode.Code{errcode.Invalid, errcode.Mismatch, errcode.Unsafe}, errcode.CodeOf(err))
+		return supervisor.Exit{Failure: "--watch: " + err.Error(), Code: -1, Final: final}
+	}
+	// No fence keeps the last launch's ranks from the files.
+	if !s.slurm.AwaitOrphans(ctx, s.NodeWait) {
+		return failed(errcode.New(errcode.Unsafe, "Slurm could not be told to end the last launch, whose ranks may still write; run again in a new allocation"))
+	}
+	if err := s.startWatchers(w, p, append(slices.Clip(env), fmt.Sprint(watched.AfterFinishVariable, "=", s.afterFinish))); err != nil {
+		return failed(err)
+	}
+	files, err := store.Open(s.Store)
+	if err != nil {
+		return failed(err)
+	}
+	defer files.Close()
+	lookouts := s.postLookouts(ctx, p, env)
+	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.Run, Store: s.Store, Files: files, Ranks: len(p.ByRank()),
+		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.slurm.Turn(), LostNodes: lostNodes,
+		Saving: func(step int64, written time.Time) { s.lastSet.Store(&watchedSet{step, written}) },
+		Say:    func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
+	if err != nil {
+		return failed(err)
+	}
+	defer session.Leave(ctx.Done())
+	restored, err := session.Restore(ctx)
+	if err != nil {
+		return failed(err)
+	}
+	w.reading = true
+	s.localOutputs.Store(session.HasLocalOutputs())
+	program, err := s.startProgram(p, slices.Concat(env, restored))
+	if err != nil {
+		return failed(err)
+	}
+	// The session is over by then: to end the program closes its files, finished or not.
+	defer program.End()
+	ctx, abandon := context.WithCancel(ctx)
+	defer abandon()
+	finished := make(chan []uint64, 1)
+	go func() {
+		if <-program.Exited(); program.Exit().Failure == "" {
+			finished <- program.SizeLimits()
+		} else {
+			abandon()
+		}
+	}()
+	err = session.Follow(ctx, finished)
+	if s.takeRefusal() {
+		return supervisor.Exit{Failure: errOutOfOrder.Error(), Code: -1}
+	}
+	if e := program.Exit(); e != nil && (e.Failure != "" || err == nil) {
+		return *e
+	}
+	return failed(err)
+}
+
+func (s *site) startWatchers(w *watchers, p supervisor.Plan, env []string) error {
+	defer w.Started()
+	links := map[*pb.Hello]*watched.Link{}
+	for _, nodes := range s.watcherGroups(p.Nodes) {
+		link, err := s.startWatcher(w, nodes, env, s.Stderr)
+		if err != nil {
+			return err
+		}
+		for _, node := range nodes {
+			links[node] = link
+		}
+	}
+	for _, node := range p.Nodes {
+		w.nodes = append(w.nodes, watched.Node{Name: s.watcherName(node), Socket: node.Socket, Link: links[node]})
+	}
+	return nil
+}
+
+// startWatcher adds one command to w, which runs a watcher on each of the nodes.
+func (s *site) startWatcher(w *watchers, nodes []*pb.Hello, env []string, stderr io.Writer) (*watched.Link, error) {
+	cmd, start, err := s.watcherCommand(nodes, env)
+	if err != nil {
+		return nil, err
+	}
+	orders, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	reports, written, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer written.Close()
+	w.orders, w.reports = append(w.orders, orders), append(w.reports, reports)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Environ(), env...), written, stderr
+	return watched.NewLink(orders, reports), w.Add("a watcher", cmd, start)
+}
+
+// watcherGroups returns the nodes that each command serves. In Slurm, that is a step for each component.
+func (s *site) watcherGroups(nodes []*pb.Hello) [][]*pb.Hello {
+	if !s.inSlurm() {
+		return slices.Collect(slices.Chunk(nodes, 1))
+	}
+	return s.slurm.Job().Groups(nodes)
+}
+
+// watcherName is one word, which a task of Slurm can tell by itself.
+func (s *site) watcherName(node *pb.Hello) string {
+	if s.inSlurm() {
+		return node.Host
+	}
+	return strings.Join(strings.Fields(node.Name), "_")
+}
+
+func (s *site) watcherCommand(nodes []*pb.Hello, env []string) (*exec.Cmd, func() error, error) {
+	if !s.inSlurm() {
+		return s.onNode(nodes[0], env, []string{s.Kedge, "watcher", s.watcherName(nodes[0]), nodes[0].Socket})
+	}
+	hosts := facts.HostsOf(nodes)
+	cmd := s.slurm.Job().OwnSrun(context.Background(), "kedge-watcher", hosts, "--kill-on-bad-exit=1", "--nodelist="+strings.Join(hosts, ","),
+		"sh", "-c", `exec "$0" watcher "$SLURMD_NODENAME"`, s.Kedge)
+	return cmd, cmd.Start, nil
+}
+
+// stop lets the watchers leave, which they do when their orders end.
+func (w *watchers) stop() {
+	for _, orders := range w.orders {
+		orders.Close()
+	}
+	select {
+	case <-w.Exited():
+	case <-time.After(waits.TermGrace):
+	}
+	w.End()
+	for _, reports := range w.reports {
+		reports.Close()
+	}
+}
