@@ -6,3 +6,6 @@ type(*), intent(in), optional :: global_shape(..), offset(..), halo(..), halo_af
 character(len=*, kind=c_char), intent(in), optional :: array_name
 logical(4), intent(in), optional :: same
 integer(c_int), intent(out), optional :: ierr
+#ifdef SIZED
+type(*), intent(in) :: size(..) ! one integer of 4 or 8 bytes
+#endif

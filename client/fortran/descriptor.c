@@ -1,6 +1,7 @@
 /* kedge_field, which has to be C, since Fortran cannot ask for an array's strides. */
 #include <ISO_Fortran_binding.h>
 #include <kedge.h>
+#include <stdbool.h>
 #include <stdio.h>
 #include <string.h>
 
@@ -13,6 +14,7 @@ typedef struct {
 struct call {
   const CFI_cdesc_t *name, *array, *global_shape, *offset, *halo, *halo_after, *array_name;
   const int32_t *same;
+  const CFI_cdesc_t *size;
 };
 
 /* Any name that is cut short here is too long for the core anyway. */
@@ -54,24 +56,38 @@ static const char *spell_type(char letter, size_t bytes, char type[TYPE_BYTES]) 
   return first;
 }
 
-static void measure(struct field *f, const CFI_cdesc_t *array) {
-  if (!array->base_addr) f->problem = "is not allocated; allocate it first";
-  else if (array->rank > 0 && array->dim[array->rank - 1].extent == -1)
-    f->problem = "is an assumed-size array, or an empty one such as a(2:0), which gfortran describes alike; pass a section such as a(i:max(j, i - 1))";
-  for (int i = 0; i < array->rank; i++) f->shape[i] = array->dim[i].extent > 0 ? array->dim[i].extent : 0, f->strides[i] = array->dim[i].sm;
+static bool is_integer(const CFI_cdesc_t *list) { return list->type == CFI_type_int32_t || list->type == CFI_type_int64_t; }
+
+static int64_t integer_at(const CFI_cdesc_t *list, const void *element) {
+  return list->type == CFI_type_int32_t ? *(const int32_t *)element : *(const int64_t *)element;
+}
+
+/* gfortran describes a(2:0) just as it does an assumed-size array. size() of the latter does not compile, so size= tells them apart. */
+static void measure(struct field *f, const CFI_cdesc_t *array, const CFI_cdesc_t *size) {
+  int64_t elements = 1;
+  for (int i = 0; i < array->rank; i++) {
+    f->shape[i] = array->dim[i].extent > 0 ? array->dim[i].extent : 0;
+    f->strides[i] = array->dim[i].sm;
+    elements *= f->shape[i];
+  }
+  bool is_size_right = !size || (size->rank == 0 && is_integer(size) && integer_at(size, size->base_addr) == elements);
+  if (!array->base_addr)
+    f->problem = "is not allocated; allocate it first";
+  else if (!is_size_right)
+    f->problem = "does not have as many elements as its size= says; give that as size(a), and give an assumed-size array its bounds, as in a(1:n)";
+  else if (!size && array->rank > 0 && array->dim[array->rank - 1].extent == -1)
+    f->problem = "is an assumed-size array, or an empty one such as a(2:0), which gfortran describes alike; "
+                 "give the first its bounds, as in a(1:n), and add size=size(a(i:j)) to the second";
 }
 
 /* Returns a list with an integer for each dimension, or NULL. */
 static const int64_t *widen(struct field *f, const CFI_cdesc_t *list, int64_t wide[CFI_MAX_RANK]) {
   if (!list) return NULL;
-  if (list->rank != 1 || list->dim[0].extent != f->core.dimensions || (list->type != CFI_type_int32_t && list->type != CFI_type_int64_t)) {
+  if (list->rank != 1 || list->dim[0].extent != f->core.dimensions || !is_integer(list)) {
     f->problem = "needs an integer for each of its dimensions in its global shape, its offset and its halo";
     return NULL;
   }
-  for (int i = 0; i < f->core.dimensions; i++) {
-    const void *element = (const char *)list->base_addr + i * list->dim[0].sm;
-    wide[i] = list->type == CFI_type_int32_t ? *(const int32_t *)element : *(const int64_t *)element;
-  }
+  for (int i = 0; i < f->core.dimensions; i++) wide[i] = integer_at(list, (const char *)list->base_addr + i * list->dim[0].sm);
   return wide;
 }
 
@@ -124,20 +140,25 @@ static int pass_field(kedge_t *k, char letter, int most_dimensions, const struct
     f.core.type = spell_type(letter, c->array->elem_len / (letter == 'U' ? 4 : 1), f.type);
     f.core.same = c->same && *c->same;
     place(&f, c);
-    measure(&f, c->array);
+    measure(&f, c->array, c->size);
     if (c->array->rank > most_dimensions) f.problem = "is an array of text; give kedge_texts a whole allocatable array of a fixed length, which may be a copy of the whole of this one";
   }
   if (f.problem) refuse(k, f.name, f.problem);
   return kedge_fields(k, &f.core, 1);
 }
 
-#define BOUNDED(suffix, letter, most_dimensions)                                                                                            \
-  void kedge_field_##suffix(const handle_t *k, const CFI_cdesc_t *name, const CFI_cdesc_t *array, const CFI_cdesc_t *global_shape,          \
-                            const CFI_cdesc_t *offset, const CFI_cdesc_t *halo, const CFI_cdesc_t *halo_after, const CFI_cdesc_t *array_name, \
-                            const int32_t *same, int *ierr) {                                                                               \
-    struct call call = {name, array, global_shape, offset, halo, halo_after, array_name, same};                                             \
-    int code = pass_field(k->core, letter, most_dimensions, &call);                                                                         \
-    if (ierr) *ierr = code;                                                                                                                 \
+#define PARAMETERS                                                                                                          \
+  const handle_t *k, const CFI_cdesc_t *name, const CFI_cdesc_t *array, const CFI_cdesc_t *global_shape,                    \
+      const CFI_cdesc_t *offset, const CFI_cdesc_t *halo, const CFI_cdesc_t *halo_after, const CFI_cdesc_t *array_name,     \
+      const int32_t *same, int *ierr
+#define BOUNDED(suffix, letter, most_dimensions)                                                                            \
+  void kedge_field_##suffix##_sized(PARAMETERS, const CFI_cdesc_t *size) {                                                  \
+    struct call call = {name, array, global_shape, offset, halo, halo_after, array_name, same, size};                       \
+    int code = pass_field(k->core, letter, most_dimensions, &call);                                                         \
+    if (ierr) *ierr = code;                                                                                                 \
+  }                                                                                                                         \
+  void kedge_field_##suffix(PARAMETERS) {                                                                                   \
+    kedge_field_##suffix##_sized(k, name, array, global_shape, offset, halo, halo_after, array_name, same, ierr, NULL);     \
   }
 #define SPECIFIC(suffix, letter) BOUNDED(suffix, letter, CFI_MAX_RANK)
 

@@ -5,4 +5,6 @@
 #define FORWARD
 #include "specifics.inc"
 #include "texts.inc"
+#define SIZED
+#include "specifics.inc"
 #endif

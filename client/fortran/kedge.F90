@@ -46,6 +46,9 @@ module kedge
 
   interface kedge_field
 #include "specifics.inc"
+#define SIZED
+#include "specifics.inc"
+#undef SIZED
   end interface
 
   interface

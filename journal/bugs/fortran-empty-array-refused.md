@@ -12,4 +12,6 @@ It also stopped programs from passing on their own dummies of any rank.
 
 **Not chosen.** To take -1 for empty would save nothing of an assumed-size array, with no error. To take it so only for a field that once had a size would be a guess, and would still refuse a rank that starts empty.
 
-**Open.** The message now names this case, and `a(i:max(j, i - 1))` as the way on. The script is expected to fail.
+**Fix.** The program says which it is, with `size=size(x(2:n-1))`. `size()` of an assumed-size array does not compile, and a size that differs from the descriptor's is refused.
+
+An optional last argument was the plain way, but it moves gfortran's hidden string lengths, so a program that was linked with 0.6.0's shared library would have passed wrong arguments with no error. Each specific procedure therefore has a twin with a required `size`, made from the same text. The generic can tell them apart because the argument is both last and differently named.
