@@ -10,4 +10,4 @@ Script: `test/e2e/restore/unmoved-block-keeps-stale-halo.sh`. A model found it, 
 
 **Why no fix serves a field.** The script's model was resumed on its new layout, and on its old one. Up to the end of the first block's load, both make the same calls on the same checkpoint. Promise 3 wants the neighbour's cell in the first, and the exact saved halo in the second. Only later calls part them, and by then a field's memory is the program's again. Protected regions could be filled a second time after the verdict. That needs another round among the ranks, and was not built.
 
-**Open.** The manual says to exchange the halos.
+**Outcome.** The promise's wording was at fault. Such a block gets exactly the bytes that it held, which is what the brief asks, and what an unbroken run would have had. Promise 3 now says so. The script demanded one cell of each halo, and now demands every cell of every block: the saved bytes in the one that stayed, and the neighbours' cells in those that moved. The product did not change, so this form of the script was never seen to fail.
