@@ -1,22 +1,28 @@
 #!/bin/bash
 # A Python model loads its wet cells into `part = u[mask]`, which is a copy, and forgets to assign that back.
-# Wrong: it goes on from its first values, and nothing is said.
-# Right (promise 3): it ends as an unbroken run does, or fails. With CONTROL=1 it assigns the copy back.
-. "$(dirname "$0")/../../lib/lib.sh" run
-cat >../model.py <<'PY'
-import os, sys, kedge, numpy
+# No library can see that, since a right program makes the same calls.
+# Right (rehearse.md): a rehearsal finds the bad restart, and calls the corrected program exact. With CONTROL=1 only that one is rehearsed.
+. "$(dirname "$0")/../../lib/lib.sh"
+mkdir job; cd job
+cat >model.py <<'PY'
+import sys, kedge, numpy
 u, step, mask = numpy.zeros(8), 0, numpy.arange(8) % 2 == 0
 with kedge.Client("masked") as k:
     with k.load() as saved:
         if saved:
             step, part = saved.step, u[mask]
             saved.into("u", part)
-            if os.getenv("CONTROL"):
+            if sys.argv[1] == "corrected":
                 u[mask] = part
-    u[mask] += 1
-    k.save(step + 1, {"u": u[mask]}, required=True)
-print("sum", int(u.sum()))
+    for step in range(step + 1, 9):
+        u[mask] += 1
+        k.save(step, {"u": u[mask]}, required=True)
+numpy.savetxt("result", u)
 PY
-run --ranks 1 -- python3 ../model.py >../log 2>&1 || no_setup "$(cat ../log)"
-run --ranks 1 --max-failures 1 -- python3 ../model.py >../log 2>&1 || right "the resume failed: $(cat ../log)"
-grep -qx 'sum 8' ../log || wrong "the job ended with 0, and has the $(grep ^sum ../log), where an unbroken one has 8"
+rehearse() { timeout -k 10 200 "$K" rehearse --ranks 1 --compare result -- python3 model.py "$1" >../log 2>&1; }
+if ! control; then
+  rehearse forgetful; status=$?
+  [ $status = 20 ] && grep -q '"u"\|\bu\b' ../log || wrong "the rehearsal of the mistake ended with $status: $(cat ../log)"
+fi
+rehearse corrected || wrong "the corrected program is not called exact: $(cat ../log)"
+right "the rehearsal tells the two programs apart"
