@@ -4,6 +4,8 @@
 #define KEDGE_HISTORY_H
 
 #include <pthread.h>
+#include <stdbool.h>
+#include <sys/stat.h>
 
 #include "kedge.h"
 
@@ -57,9 +59,13 @@ int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
 int kedge_list_versions(kedge_t *k, const char *name, kedge_kept_t **kept, int64_t **versions, size_t *count);
 /* Pins the newer checkpoints, and does as `kedge rollback` does. That ends the run. */
 int kedge_roll_back(kedge_t *k, int64_t id);
-/* If this process dies, its agent makes note a symbolic link whose text is "BYTES MTIME_NS", the sums for all that is at or below file.
- * While those are as given, it waits for the process's group to end. Both paths are absolute. Empty ones take back all such requests. */
-int kedge_note_at_death(kedge_t *k, const char *note, const char *file, uint64_t bytes, uint64_t mtime_ns);
+/* Whether a file is this user's. beside is any name in its directory. */
+bool kedge_is_own(const struct stat *info, const char *beside);
+/* Opens a note that Kedge is to believe: a regular file, which only its owner may write if it is new. Returns a descriptor, or -1 with errno.
+ * That is EPERM if whatever has the name belongs to another user. */
+int kedge_open_note(const char *path, int flags);
+/* The same for a note that is a symbolic link. It reads the link's text. */
+bool kedge_read_note_link(const char *path, char *text, size_t room);
 /* Deletes the files that a checkpoint call has left for a second try, and forgets their names. */
 void kedge_discard_files(kedge_t *k);
 /* How many ranks the run has, and which this is, as its options or its launcher said. */

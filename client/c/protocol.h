@@ -66,8 +66,7 @@ enum {
   LABEL,     /* seq; text is the label */
   KEPT,      /* -> how many, {an array of kedge_kept_t} */
   ROLL_BACK, /* ID */
-  VERSIONS,  /* text is a VeloC name -> the same as KEPT, and after that array, each one's version of the name */
-  INQUEST    /* bytes, time; text is note NUL file, or empty */
+  VERSIONS   /* text is a VeloC name -> the same as KEPT, and after that array, each one's version of the name */
 };
 
 /* Flags of BEGIN, beside those of kedge_checkpoint. The bits from HOLD_SHIFT up are the seq of the hold's first call.

@@ -170,22 +170,6 @@ bool dropin_move(const char *from, const char *to) {
   return dropin_sync(partial) && unlink(from) == 0;
 }
 
-bool dropin_write_file(const char *path, unsigned mark, const char *text, size_t bytes) {
-  char partial[PATH_MAX];
-  if (snprintf(partial, sizeof partial, "%s.%x", path, mark) >= (int)sizeof partial) return dropin_fail("%.200s is too long a path", path);
-  if (!dropin_make_parents(path)) return false;
-  unlink(partial);
-  FILE *file = fopen(partial, "wxe");
-  bool ok = file && fwrite(text, 1, bytes, file) == bytes;
-  if (file && fclose(file) != 0) ok = false;
-  if (!ok) return dropin_fail("write %s: %m", partial);
-  struct parents parents = {0};
-  /* On Lustre a new name is durable only after a sync of the file itself. */
-  ok = dropin_sync(partial) && (renameat(AT_FDCWD, partial, AT_FDCWD, path) == 0 || dropin_fail("write %s: %m", path)) && dropin_sync(path) &&
-       parents_add(&parents, path);
-  return parents_sync(&parents) && ok;
-}
-
 enum likeness dropin_compare(const char *copy, const char *file, int64_t offset) {
   enum { PIECE = 1 << 20 };
   FILE *x = fopen(copy, "re"), *y = fopen(file, "re");
@@ -203,7 +187,9 @@ enum likeness dropin_compare(const char *copy, const char *file, int64_t offset)
   return found;
 }
 
-bool may_be_edit(enum likeness likeness, int64_t mtime_ns, const struct stat *info) { return likeness != FEWER_BYTES && dropin_mtime_ns(info) > mtime_ns; }
+bool may_be_edit(const char *path, enum likeness likeness, int64_t mtime_ns, const struct stat *info) {
+  return likeness != FEWER_BYTES && dropin_mtime_ns(info) > mtime_ns && kedge_is_own(info, path);
+}
 
 int64_t dropin_mtime_ns(const struct stat *info) { return info->st_mtim.tv_sec * SECOND_NS + info->st_mtim.tv_nsec; }
 

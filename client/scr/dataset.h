@@ -195,10 +195,9 @@ bool inherited_read_setting(void);
 bool directories_inherit(void);
 /* Unlists a restored dataset's inherited files. */
 bool inherited_drop(struct dataset *d);
-/* Collective: with no setting, the second fails if one has been read at its own path since the first. */
-bool inherited_watch(const struct dataset *d);
-bool inherited_are_unread(const struct dataset *d);
-void inherited_forget(void);
+/* Collective: with no setting, they refuse a restored dataset, or a gathered one, that has such files. */
+bool inherited_may_restart(const struct dataset *d);
+bool inherited_may_save(const struct dataset *d);
 
 /* restart.c: collective. */
 
@@ -211,8 +210,6 @@ bool restart_offer(const struct dataset **offered);
 /* The program takes that offer. */
 bool restart_begin(void);
 bool restart_complete(bool valid);
-/* For a program that completes no restart. It may have worked for hours, and anyone may have read an inherited file by then, so that only brings a message and a pin. */
-void restart_check_reads(void);
 /* SCR_Current. */
 bool restart_from(const char *name);
 /* Why the run may not push out the job's checkpoints, or NULL. Ends the offer if it is about to take one. */

@@ -47,7 +47,7 @@ enum finding examine(const struct dataset *d, const struct file *f) {
   if (as_written && (!d->held || was_placed_by(d, w))) return SAME;
   enum likeness likeness = info.st_size <= f->bytes ? compare_with_held(d, f) : OTHER_BYTES;
   if (info.st_size == f->bytes && likeness == SAME_BYTES) return SAME;
-  return (was_placed_by(d, w) || is_doubted(d, w)) && may_be_edit(likeness, f->mtime_ns, &info) ? EDIT : w.state == OUTPUT ? output : FOREIGN;
+  return (was_placed_by(d, w) || is_doubted(d, w)) && may_be_edit(own, likeness, f->mtime_ns, &info) ? EDIT : w.state == OUTPUT ? output : FOREIGN;
 }
 
 unsigned on_any_rank(unsigned bits) {
@@ -107,7 +107,7 @@ bool dataset_inspect(struct dataset *d, enum condition *condition) {
   if (s.findings & UNREADABLE) return false;
   if (s.doubted && s.findings & EDIT && !dropin_may_replace())
     return dropin_tell(
-        "%s has changed since %s was saved, and a run that had routed it has died, so Kedge cannot tell who wrote it. "
+        "%s has changed since %s was saved, and a run of an earlier command had routed it when it died, so Kedge cannot tell who wrote it. "
         "To go on from the files as they are, set KEDGE_REPLACE=%lld. Otherwise %s",
         s.edit, d->name, (long long)dropin.found_id, d->held ? "move that checkpoint's files away, to get Kedge's copies" : "go back with `kedge rollback ID`");
   *condition = !(s.findings & ~SAME) ? INTACT : s.findings & EDIT ? EDITED : s.findings == RESULT ? SUPERSEDED : ABSENT;

@@ -3,7 +3,6 @@
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
-#include <fcntl.h>
 #include <inttypes.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -28,6 +27,13 @@ bool output_list_present(const char *key, enum state state, struct list *present
   return ok;
 }
 
+bool output_make_announced(void) {
+  char dir[SCR_MAX_FILENAME];
+  return own_path(ANNOUNCED, dir) && dropin_make_notes_directory(dir);
+}
+
+bool output_is_announced(const char *link) { return dropin_read_note_link(link, (char[ANNOUNCEMENT_BYTES]){0}, ANNOUNCEMENT_BYTES); }
+
 bool output_sync_announced(void) {
   static bool named;
   char dir[SCR_MAX_FILENAME];
@@ -38,10 +44,10 @@ bool output_sync_announced(void) {
 bool output_announce(struct dataset *d, const char *key) {
   char link[SCR_MAX_FILENAME];
   if (!announcement_of(key, link)) return false;
-  if (faccessat(AT_FDCWD, link, F_OK, AT_SYMLINK_NOFOLLOW) == 0) return output_sync_announced();
+  if (output_is_announced(link)) return output_sync_announced();
   /* No rank writes there before the link is made, so the rank that makes it has seen what was there before. */
   size_t bytes = d->before.bytes;
-  if (!output_list_present(key, UNKNOWN, &d->before) || !dropin_make_parents(link)) return false;
+  if (!output_list_present(key, UNKNOWN, &d->before) || !output_make_announced()) return false;
   for (size_t at = bytes; at < d->before.bytes; at += sizeof(struct writer)) outwait_stamp(((struct writer *)(d->before.at + at))->mtime_ns);
   if (symlink(key, link) == 0) {
     if (argz_add(&d->announced.argz, &d->announced.bytes, key)) return dropin_no_memory();
@@ -86,9 +92,10 @@ static bool list_announced(const char *path, struct list *paths) {
   if (!dir) return errno == ENOENT || dropin_fail("read %s: %m", path);
   bool ok = true;
   for (struct dirent *e; ok && (errno = 0, e = readdir(dir));) {
-    char text[ANNOUNCEMENT_BYTES] = "";
+    char link[2 * PATH_MAX], text[ANNOUNCEMENT_BYTES];
     if (*e->d_name == '.') continue;
-    if (readlinkat(dirfd(dir), e->d_name, text, sizeof text - 1) <= 0) ok = dropin_fail("read %s/%s: %m", path, e->d_name);
+    snprintf(link, sizeof link, "%s/%s", path, e->d_name);
+    if (!dropin_read_note_link(link, text, sizeof text)) ok = errno != EPERM && dropin_fail("read %s: %m", link);
     else ok = strstr(e->d_name, LOOSE) ? loose_judge(text, paths) : output_list_present(text, DISTURBED, paths);
   }
   ok = ok && (!errno || dropin_fail("read %s: %m", path));

@@ -157,6 +157,8 @@ enum { ANNOUNCEMENT_BYTES = KEY_BYTES + 64 };
 
 /* Adds a struct writer for everything at or below key. */
 bool output_list_present(const char *key, enum state state, struct list *present);
+bool output_make_announced(void);
+bool output_is_announced(const char *link);
 bool output_sync_announced(void);
 /* Comes before the program gets a path. */
 bool output_announce(struct dataset *d, const char *key);
@@ -175,7 +177,7 @@ void output_close(void);
 bool loose_announce(const char *name);
 /* Collective: enters what has changed there as an output, and then sets *wrote. */
 bool loose_finish(uint64_t after, bool *wrote);
-/* Lists the paths of a dead run's announcement, unless that run is known to have left them alone. */
+/* Lists the paths of a dead run's announcement, if they have changed since. */
 bool loose_judge(const char *announcement, struct list *paths);
 
 #pragma GCC visibility pop

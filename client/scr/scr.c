@@ -113,7 +113,6 @@ int SCR_Init(void) {
 int SCR_Finalize(void) {
   if (!dropin_is_open()) return SCR_FAILURE;
   bool ok = finish_loose();
-  restart_check_reads();
   ok = dropin_everywhere(dropin_wait(KEDGE_DURABLE)) && ok;
   /* A job that was told to stop has time for one pass through the store, and will resume from Kedge's copy. */
   if (state.flush && !(advice_was_stop() && restart_was_asked())) ok = restart_publish_newest() && ok;
@@ -187,6 +186,10 @@ static bool complete_checkpoint(struct dataset *d, bool valid) {
     return dropin_skip("several ranks wrote one file; unset SCR_CACHE_BYPASS");
   }
   if (!valid) return dropin_skip("the checkpoint is not valid on every rank");
+  if (d->seeded && !inherited_may_save(d)) {
+    place_unless_taken(d, true);
+    return dropin_skip("a routed directory has files that the checkpoint did not write; set SCR_KEDGE_INHERIT to 1 or 0");
+  }
   bool staged = d->where == STAGED, saved = dropin_everywhere(dataset_commit(d, state.wait || staged));
   /* The newest durable checkpoint may have no files but those. */
   bool safe = saved && (!staged || restart_newest()->held || !dataset_would_overwrite(d, true) || dropin_everywhere(dropin_wait(KEDGE_DURABLE)));

@@ -65,7 +65,7 @@ static bool note_flush(enum writer_state state) {
 /* An earlier run may have had this version, of other work. If its file has no note, the link is all that tells it from an edit. */
 static bool remove_old_link(void) {
   struct writer old = writer_behind(directory, flush.link);
-  if (old.state == NOT_NOTED) {
+  if (old.state == NOT_NOTED && dropin_read_note_link(flush.link, (char[PATH_MAX]){0}, PATH_MAX)) {
     old.state = PLACING;
     strcpy(old.name, flush.writer.name);
     if (!writer_note(directory, &old)) return false;
@@ -363,7 +363,7 @@ bool persistent_is_edited(const char *name, int version, uint64_t token, const c
   enum likeness likeness = dropin_compare(held, w.path, 0);
   if (likeness == SAME_BYTES) return false; /* a copy of the directory has the same bytes under other times */
   bool edited = w.state == NOT_NOTED ? is_edit_without_note(&w, name, version, routed) : w.state >= PLACED && token && w.token == token;
-  edited = edited && may_be_edit(likeness, w.mtime_ns, &info) && !is_routed_by_another(name, w.path);
+  edited = edited && may_be_edit(w.path, likeness, w.mtime_ns, &info) && !is_routed_by_another(name, w.path);
   dropin_fail("%s has changed since version %d of %s was saved%s", w.path, version, name,
               edited ? ", so the restart reads it" : ", perhaps by damage, another rank or a later version; the restart reads Kedge's copy");
   if (edited) entries_note(&understood, name, true);

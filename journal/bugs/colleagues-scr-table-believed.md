@@ -6,4 +6,6 @@ Script: `test/privileged/access/colleagues-scr-table-believed.sh`. A model found
 
 **Cause.** `read_table` does not check the owner, so rank 0 restarted from the colleague's file.
 
-**Still open.** No fix was built. The likeliest is to refuse the table by name, as `kdg_is_strangers` judges.
+**Fix.** Every note is read through [one opener](../one-opener-for-notes.md), which checks its owner.
+
+**The rest of its kind.** `colleagues-file-passes-for-edit.sh` failed on 0.6.0 with the table intact, since nobody checked the owner of the edited file itself. It also has a colleague's announcement, and a pipe and a link in the table's place.

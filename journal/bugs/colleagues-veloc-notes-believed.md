@@ -6,4 +6,4 @@ Script: `test/privileged/access/colleagues-veloc-notes-believed.sh`. A model fou
 
 **Cause.** `client/veloc/writer.c` checks no owner of a note, a twin or a `.due` file.
 
-**Still open.** No fix was built. The likeliest is to count those as unreadable, and have `keep_stranger` keep the file.
+**Fix.** Notes, twins and `.due` files are read through [one opener](../one-opener-for-notes.md). Another user's counts as absent, so the file that it speaks of is kept as a stranger's.

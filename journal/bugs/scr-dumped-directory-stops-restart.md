@@ -6,6 +6,4 @@ Script: `test/e2e/scr/scr-dumped-directory-stops-restart.sh`, which failed befor
 
 **Cause.** A directory got no note from the agent.
 
-**Fix.** The agent sums the sizes and times of the tree, as the library does.
-
-**Cost.** It walks that tree after a rank's death.
+**Fix.** At first the agent summed the sizes and times of the tree. Now [the launcher's name](../scr-loose-routes.md) says whose change it is, so the script runs under `kedge run`.

@@ -20,6 +20,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "../history.h"
 #include "../kedge.h"
 #include "../protocol.h"
 #include "stream.h"
@@ -170,6 +171,9 @@ struct item *kdg_add(struct items *items, const char *name);
 bool kdg_remove(struct items *items, const char *name);
 void kdg_free_items(struct items *items);
 void kdg_list(struct list *list, const char *name);
+
+/* notes.c: see also history.h. */
+static inline bool kdg_is_own(const struct stat *info, const char *beside) { return kedge_is_own(info, beside); }
 
 /* io_thread.c */
 struct io_thread *kdg_new_io_thread(void);

@@ -69,18 +69,6 @@ int kdg_create_like(const char *path, int source) {
 }
 
 /* A mount may show the user's files under another ID, which only a new one reveals. */
-bool kdg_is_own(const struct stat *info, const char *beside) {
-  if (info->st_uid == geteuid()) return true;
-  char probe[PATH_MAX];
-  struct stat made;
-  const char *slash = strrchr(beside, '/');
-  snprintf(probe, sizeof probe, "%.*s.kedge-owner-XXXXXX", slash ? (int)(slash + 1 - beside) : 0, beside);
-  if (!mkdtemp(probe)) return false;
-  bool same = !lstat(probe, &made) && made.st_uid == info->st_uid;
-  rmdir(probe);
-  return same;
-}
-
 bool kdg_make_own_directory(const char *path, mode_t mode) {
   struct stat info;
   if (!mkdir(path, mode & 0755)) return kdg_sync_directory(path);

@@ -40,10 +40,8 @@ void kdg_show_events(const char *path, bool adding) {
 
 /* Another user's list could say that the output was begun anew. */
 static FILE *open_own_list(const char *events, const char *mode) {
-  struct stat info;
-  int fd = open(events, (*mode == 'a' ? O_WRONLY | O_APPEND | O_CREAT : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0644);
-  if (fd < 0) return NULL;
-  FILE *file = fstat(fd, &info) ? NULL : kdg_is_own(&info, events) ? fdopen(fd, mode) : (errno = EPERM, NULL);
+  int fd = kedge_open_note(events, *mode == 'a' ? O_WRONLY | O_APPEND | O_CREAT : O_RDONLY);
+  FILE *file = fd < 0 ? NULL : fdopen(fd, mode);
   if (!file) kdg_close(&fd);
   return file;
 }

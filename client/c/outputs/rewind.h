@@ -89,7 +89,6 @@ bool kdg_copy_rights(int from, int to);
 bool kdg_is_as_closed(int fd, int model); /* nobody can read it who cannot read the model */
 bool kdg_limit_rights(int from, int to); /* takes away the mode's bits that `from` lacks */
 bool kdg_make_own_directory(const char *path, mode_t mode); /* in which nobody else can write; it may exist */
-bool kdg_is_own(const struct stat *info, const char *beside); /* any name in that file's directory */
 
 /* opened.c. Whether the program has such a descriptor for a file, whose path has no links. It asks no file system. */
 enum opened { OPEN_AT_ALL, OPEN_TO_WRITE, OPEN_TO_OVERWRITE, OPEN_UNTIL_EXEC };

@@ -55,16 +55,6 @@ int kedge_list_versions(kedge_t *k, const char *name, kedge_kept_t **kept, int64
 
 int kedge_roll_back(kedge_t *k, int64_t id) { return ask_history(k, &(struct message){.arg = {ROLL_BACK, (uint64_t)id}}, NULL); }
 
-int kedge_note_at_death(kedge_t *k, const char *note, const char *file, uint64_t bytes, uint64_t mtime_ns) {
-  struct message m = {.kind = HISTORY, .arg = {INQUEST, bytes, mtime_ns}};
-  if (strlen(note) + strlen(file) + 2 > sizeof m.text) return KEDGE_EINVAL;
-  kdg_pair(m.text, sizeof m.text, note, file);
-  int64_t deadline = kdg_after(SECOND);
-  int code = kdg_usable(k);
-  if (!code) code = kdg_connect(k, 0, deadline);
-  return code ? code : kdg_ask(k, &m, NULL, deadline);
-}
-
 int kedge_run_size(const kedge_t *k) { return k->size; }
 
 int kedge_run_rank(const kedge_t *k) { return k->rank; }

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/store"
@@ -90,11 +89,7 @@ func noteName(dir string) string { return "." + filepath.Base(dir) + ".kedge" }
 
 // readNote returns the empty note, which proves nothing, if dir has none.
 func readNote(dir string) (n note, err error) {
-	path := filepath.Join(filepath.Dir(dir), noteName(dir))
-	if client.IsStrangers(path) {
-		return n, errcode.New(errcode.Denied, "%s belongs to another user: have it removed, or keep the restart directory elsewhere", path)
-	}
-	_, err = firststart.Read(path, &n)
+	_, err = firststart.Read(filepath.Join(filepath.Dir(dir), noteName(dir)), &n)
 	return n, err
 }
 

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+
+	"halyard.example/kedge/client"
 )
 
 // RefusedError is a rank's word that no launch of the job as it stands can keep an output right. See client/c/outputs/relay.c.
@@ -18,7 +20,7 @@ func (k *Guard) takeRefusal(ctx context.Context) error {
 	_ = k.each(ctx, func(name string) error { // it fails only once ctx has ended
 		dir, _ := filepath.Split(name)
 		link := dir + ".kedge-refused-" + linkName(name)
-		if why, err := os.Readlink(link); err == nil && os.Remove(link) == nil {
+		if why, err := client.ReadNoteLink(link); err == nil && os.Remove(link) == nil {
 			found.Store(&why)
 		}
 		return nil

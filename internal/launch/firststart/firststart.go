@@ -7,9 +7,9 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
 )
 
@@ -94,18 +95,23 @@ func (n *Note) note() *Note { return n }
 
 // Read fills a struct that embeds a Note, and reports whether the file exists.
 func Read(path string, into interface{ note() *Note }) (found bool, err error) {
-	text, err := os.ReadFile(path)
+	file, err := client.OpenNote(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(file)
+	if err != nil {
 		return false, err
 	}
 	values := json.NewDecoder(bytes.NewReader(text))
 	if err := values.Decode(into); err != nil {
 		return false, errcode.New(errcode.Invalid, "read %s: %w; check the restart files, and delete that file", path, err)
 	}
-	_, _ = values.Decode(into), values.Decode(into) // what a Keeper has appended, unless that was cut short
-	info, err := os.Stat(path)
+	_, _ = values.Decode(into), values.Decode(into) // what a Toucher has appended, unless that was cut short
+	info, err := file.Stat()
 	if err == nil {
 		n := into.note()
 		n.dir, n.AliveNs = filepath.Dir(path), cmp.Or(n.AliveNs, info.ModTime().UnixNano()) // 0.4.0 only touched its notes

@@ -45,8 +45,6 @@ func (s *session) history(r request) error {
 		if err := historian.RollBack(r.ctx, r.arg[1]); err != nil {
 			return err
 		}
-	case verbInquest:
-		s.inquest.add(s.pid, r.text[0], routed{r.text[1], [2]uint64{r.arg[1], r.arg[2]}})
 	default:
 		return errMalformed
 	}

@@ -110,7 +110,6 @@ const (
 	verbKept     = 0x1
 	verbRollBack = 0x2
 	verbVersions = 0x3
-	verbInquest  = 0x4
 
 	codeNone       = 0x1
 	codeSkipped    = 0x2

@@ -67,7 +67,6 @@ const (
 	verbKept     = C.KEPT
 	verbRollBack = C.ROLL_BACK
 	verbVersions = C.VERSIONS
-	verbInquest  = C.INQUEST
 
 	codeNone       = C.KEDGE_NONE
 	codeSkipped    = C.KEDGE_SKIPPED

@@ -1,8 +1,9 @@
 #!/bin/bash
 # Each rank of an SCR model routes a directory. After a checkpoint it dumps there outside any dataset, and later a rank is killed. All agents live, and nobody edits.
 # Wrong: SCR_Init fails in every later run, until a person moves the files away.
-# Right (promise 4), as in 93b944ae: the job restarts from Kedge's copy. With CONTROL=1 there is no dump.
-. "$(dirname "$0")/../../lib/lib.sh" connector
+# Right (promise 4): `kedge run` launches it again, and it restarts from Kedge's copy. With CONTROL=1 there is no dump.
+. "$(dirname "$0")/../../lib/lib.sh" run
+export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_rmaps_base_oversubscribe=1
 cat >../model.c <<'C'
 #include <mpi.h>
 #include <scr.h>
@@ -40,15 +41,13 @@ int main(int argc, char **argv) {
   if (SCR_Start_output("step.10", SCR_FLAG_CHECKPOINT) || SCR_Complete_output(save(10))) return 6;
   if (!getenv("CONTROL") && !save(15)) return 7;
   MPI_Barrier(MPI_COMM_WORLD);
-  if (rank == 0) raise(SIGKILL);
+  if (rank == 0 && !system("cat restart.*/state >../left")) raise(SIGKILL);
   pause();
 }
 C
 build "$T/model.c"
-cluster up --nodes 2 --racks 2 --plain-store
-job >../log
-control || [ "$(cat restart.*/state | xargs)" = "15 15" ] || no_setup "the first run: $(cat ../log)"
-control || within 20 compgen -G '.kedge-writing/.*.*'
-job >../log || wrong "the restart fails: $(cat ../log)"
-[ "$(starts ../log)" = "10 10" ] && right "both ranks restart from step 10"
-wrong "the ranks restart from the steps $(starts ../log): $(cat ../log)"
+run -- mpirun -n 2 ../model >../log 2>&1; status=$?
+control || [ "$(xargs <../left)" = "15 15" ] || no_setup "the first launch: $(cat ../log)"
+steps=$(sed -n 's/^rank . starts at step //p' ../log | xargs)
+[ "$status $steps" = "0 10 10" ] && right "both ranks restart from step 10"
+wrong "the status is $status, and the ranks restart from the steps $steps: $(cat ../log)"

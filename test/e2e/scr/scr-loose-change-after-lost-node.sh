@@ -2,7 +2,7 @@
 # An SCR model restarts by SCR_Current, and routes its files outside any dataset to read them. It dies with its agents, so nobody sees what it leaves.
 # The files then change, which may be the job's torn dump or the user's edit.
 # Right (promise 3): the restart is refused, touches nothing, and both of the ways on that it names work. An edit that such a run has only read still counts.
-# With CONTROL=1 the agents outlive the model, and no restart is refused.
+# With CONTROL=1 the agents outlive the model, and the answers are the same.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 cat >../model.c <<'C'
 #include <mpi.h>
@@ -44,7 +44,7 @@ crash() {
   await both_began
   control || cluster down
   touch ../die; wait $!
-  if control; then await noted_at_death restart.0 restart.1; else up; fi
+  control || up
 }
 must_read() { job read >../log && began_at "$1" || wrong "$2: $(cat ../log)"; }
 must_refuse() {
@@ -56,12 +56,12 @@ up
 job save >../log || no_setup "the first run: $(cat ../log)"
 
 crash; echo 15 >restart.0
-control || must_refuse
+must_refuse
 mv restart.* ..
 must_read "10 10" "Kedge's copies"
 
 crash; echo 11 | tee restart.0 >restart.1
-control || must_refuse
+must_refuse
 KEDGE_REPLACE=$(sed -n 's/.*set KEDGE_REPLACE=\([0-9]*\).*/\1/p' ../log) must_read "11 11" "the edit"
 
 crash

@@ -1,7 +1,7 @@
 #!/bin/bash
 # As scr-seed-keeps-stale-restart-file.sh, but the model restarts by SCR_Current, and reads its directory itself.
 # Wrong: it also reads two files of step 1, and ends with 0. Kedge only says so.
-# Right (promise 3): it finds only what step 2 wrote, or fails. With CONTROL=1 the dataset is only a checkpoint.
+# Right (promise 3): it finds only what step 2 wrote, or is refused before it reads. With CONTROL=1 the dataset is only a checkpoint.
 . "$(dirname "$0")/../../lib/lib.sh" run
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_ess_singleton_isolated=1 OMPI_MCA_btl=self
 cat >../model.c <<'C'
@@ -27,9 +27,10 @@ int main(int argc, char **argv) {
 }
 C
 build "$T/model.c"
-run --ranks 1 -- ../model || no_setup "the job"
-run --ranks 1 --max-failures 1 -- ../model scr.dataset.2; status=$?
-[ -s ../read ] && [ $status != 124 ] || no_setup "the restart"
+SCR_KEDGE_INHERIT=1 run --ranks 1 -- ../model || no_setup "the job" # which saves what release 0.6.0 saved with no setting
+if ! run --ranks 1 --max-failures 1 -- ../model scr.dataset.2 >../log 2>&1; then
+  ! control && [ ! -e ../read ] && grep -q 'berg.*SCR_KEDGE_INHERIT=0' ../log || wrong "the refusal is late, or names no way on: $(cat ../log)"
+  SCR_KEDGE_INHERIT=0 run --ranks 1 -- ../model scr.dataset.2 || wrong "the way on does not work"
+fi
 [ "$(xargs <../read)" = 2 ] && right "the restart reads only the file of step 2"
-[ $status != 0 ] && right "the restart fails"
 wrong "the restart from step 2 reads files of the steps $(xargs <../read)"

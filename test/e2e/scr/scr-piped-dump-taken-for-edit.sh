@@ -2,7 +2,7 @@
 # After a checkpoint, an SCR model dumps outside any dataset through a filter, as in popen("gzip >FILE.tmp && mv FILE.tmp FILE"). Rank 0 is killed
 # before rank 1 has begun. Its filter then sees the end of its input, and finishes a moment later.
 # Wrong: the dump passes for the user's edit, and the ranks restart from the steps 15 and 10.
-# Right (promise 3), as in 93b944ae: both restart from step 10. With CONTROL=1 the filter ends before the kill.
+# Right (promise 3): Kedge asks who changed the files, and once they are moved away, both restart from step 10. With CONTROL=1 the filter ends before the kill.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 cat >../model.c <<'C'
 #include <mpi.h>
@@ -53,7 +53,7 @@ cluster up --nodes 2 --racks 2 --plain-store
 echo 'cat >$1.tmp && sleep 0.2 && mv $1.tmp $1' >../filter # the sleep stands for its work
 job >../log
 await grep -qx 15 restart.0
-within 20 noted_at_death restart.0
+is_asked && mv restart.* .. || wrong "the restart did not ask: $(cat ../log)"
 job >../log || wrong "the restart fails: $(cat ../log)"
 [ "$(starts ../log)" = "10 10" ] && right "both ranks restart from step 10"
 wrong "the ranks restart from the steps $(starts ../log): $(cat ../log)"

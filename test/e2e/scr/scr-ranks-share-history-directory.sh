@@ -3,6 +3,7 @@
 # and the first keeps a log open in that directory's own path all the while.
 # Right: every history and the log have all three rows, and no copy is left. With CONTROL=1 the datasets are only outputs.
 . "$(dirname "$0")/../../lib/lib.sh" connector
+control || export SCR_KEDGE_INHERIT=1
 cat >../history.c <<'M'
 #include <mpi.h>
 #include <stdio.h>

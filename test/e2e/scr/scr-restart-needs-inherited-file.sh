@@ -1,7 +1,7 @@
 #!/bin/bash
 # An SCR dataset is both a checkpoint and an output, and routes a directory. At each step the model writes its state and a new plot there, and its mesh if that is missing.
 # Its restart reads the state and the mesh, which looks like reading a stale file.
-# Right: the restart is refused until SCR_KEDGE_INHERIT=1, and then has every file. With CONTROL=1 it does not read the mesh, and needs no setting.
+# Right: the restart is refused until SCR_KEDGE_INHERIT=1, and then has every file. With CONTROL=1 it has that from the start.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 cat >../model.c <<'C'
 #include <mpi.h>
@@ -32,10 +32,11 @@ int main(int argc, char **argv) {
 C
 build "$T/model.c"
 cluster up --nodes 2 --racks 2 --plain-store
-job || no_setup "the first run"
+control && export SCR_KEDGE_INHERIT=1
+SCR_KEDGE_INHERIT=1 job || no_setup "the first run" # which saves what release 0.6.0 saved with no setting
 if ! control; then
   job >../log && wrong "the restart read a file of step 1 unasked"
-  grep -q 'out/mesh.*SCR_KEDGE_INHERIT=1' ../log || wrong "the refusal names no way on: $(cat ../log)"
+  grep -q 'out/\(mesh\|plot.1\).*SCR_KEDGE_INHERIT=1' ../log || wrong "the refusal names no way on: $(cat ../log)"
   export SCR_KEDGE_INHERIT=1
 fi
 rm -rf out ../read

@@ -4,6 +4,7 @@
 # Wrong: that counts as the restart's read, so every checkpoint of this run is refused.
 # Right (promise 12), as in 0.5.0 and 93b944ae: the run has continued the saved work, and saves. With CONTROL=1 nobody copies the plot.
 . "$(dirname "$0")/../../lib/lib.sh" connector
+export SCR_KEDGE_INHERIT=1
 cat >../model.c <<'C'
 #include <mpi.h>
 #include <scr.h>

@@ -2,7 +2,7 @@
 # An SCR model restarts by SCR_Current, and reads its files itself. Before its next checkpoint, it routes restart.RANK outside any dataset for a dump at step 15.
 # It is killed once rank 0 has written that, and before rank 1 has.
 # Wrong: Kedge takes the job's own write for the user's edit. The next restart from step 10 gives step 15 to rank 0, and step 10 to rank 1.
-# Right (promise 3; veloc-scr.md: after the restart, such a path counts as an output): both read step 10. With CONTROL=1 the dump is an SCR output.
+# Right (promise 3): Kedge asks who changed the files, and once they are moved away, both read step 10. With CONTROL=1 the dump is an SCR output.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 cat >../model.c <<'C'
 #include <mpi.h>
@@ -48,7 +48,7 @@ cluster up --nodes 2 --racks 2 --plain-store
 job 1 >../log || no_setup "the first run: $(cat ../log)"
 job 2 >../log
 [ "$(cat restart.0 restart.1 | xargs)" = "15 10" ] || no_setup "the second run: $(cat ../log)"
-control || within 20 noted_at_death restart.0
+control || { is_asked 3 && mv restart.* ..; } || wrong "the restart did not ask: $(cat ../log)"
 job 3 >../log || no_setup "the restart: $(cat ../log)"
 cat ../log
 [ "$(starts ../log)" = "10 10" ] && right "both ranks restart from step 10"

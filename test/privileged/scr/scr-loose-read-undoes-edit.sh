@@ -1,7 +1,7 @@
 #!/bin/bash
 # An SCR model reads its restart file back after a checkpoint, through the routine that routes it. It later crashes. The user edits the files, and runs it again.
 # Wrong: the route counts as an output that the crash cut short, though nothing was written. Kedge puts its own copies back, and the restart lacks the edit.
-# Right (veloc-scr.md: the restart reads your file, "unless the job has written that path since"), as in release 0.5.0. CONTROL=1 reads nothing back.
+# Right (veloc-scr.md): Kedge asks who changed the files, and then reads the edit. CONTROL=1 reads nothing back, and is not asked.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 cat >../model.c <<'C'
 #include <mpi.h>
@@ -47,9 +47,9 @@ build "$T/model.c"
 cluster up --nodes 2 --racks 2 --plain-store
 job >../log
 [ "$(cat restart.0 restart.1 | xargs)" = "10 10" ] || no_setup "the first run: $(cat ../log)"
-control || within 20 noted_at_death restart.0 restart.1
 echo 11 | tee restart.0 >restart.1
-job >../log || no_setup "the restart: $(cat ../log)"
+if control; then job; else is_asked || wrong "the restart did not ask: $(cat ../log)"; as_they_are job; fi >../said || wrong "the restart: $(cat ../said)"
+mv ../said ../log
 cat ../log
 [ "$(starts ../log)" = "11 11" ] && right "both ranks read the edit"
 wrong "the files were edited to 11, and the ranks read $(starts ../log)"

@@ -2,8 +2,10 @@
 # An SCR model has one routine that routes and writes restart.RANK. It calls that in a checkpoint at step 10, and outside any dataset for a dump at step 15,
 # where SCR_Route_file gives the file's own path. The job is killed once rank 0 has written its dump, and before rank 1 has.
 # Wrong: Kedge takes the job's own write for the user's edit. The restart from step 10 gives step 15 to rank 0, and step 10 to rank 1.
-# Right (promise 3; veloc-scr.md: "unless the job has written that path since"): both read step 10. With CONTROL=1 the dump is an SCR output.
-. "$(dirname "$0")/../../lib/lib.sh" connector
+# Right (promise 3; veloc-scr.md: "unless the job has written that path since"): when `kedge run` launches it again, both read step 10, with no question.
+# With CONTROL=1 the dump is an SCR output.
+. "$(dirname "$0")/../../lib/lib.sh" run
+export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_rmaps_base_oversubscribe=1
 cat >../model.c <<'C'
 #include <mpi.h>
 #include <scr.h>
@@ -32,7 +34,7 @@ int main(int argc, char **argv) {
   if (!have) {
     if (SCR_Start_output("step.10", SCR_FLAG_CHECKPOINT) || SCR_Complete_output(dump(10))) return 4;
     if (getenv("CONTROL")) SCR_Start_output("dump", SCR_FLAG_OUTPUT);
-    if (rank == 0 && dump(15)) raise(SIGKILL);
+    if (rank == 0 && dump(15) && !system("cat restart.0 restart.1 >../left")) raise(SIGKILL);
     MPI_Barrier(MPI_COMM_WORLD);
   }
   FILE *file = SCR_Start_restart(NULL) ? NULL : open_restart("r");
@@ -44,11 +46,9 @@ int main(int argc, char **argv) {
 }
 C
 build "$T/model.c"
-cluster up --nodes 2 --racks 2 --plain-store
-job >../log
-[ "$(cat restart.0 restart.1 | xargs)" = "15 10" ] || no_setup "the first run: $(cat ../log)"
-control || within 20 noted_at_death restart.0
-job >../log || no_setup "the restart: $(cat ../log)"
+run -- mpirun -n 2 ../model >../log 2>&1; status=$?
 cat ../log
-[ "$(starts ../log)" = "10 10" ] && right "both ranks restart from step 10"
-wrong "the ranks restart from the steps $(starts <(sort ../log))"
+[ "$(xargs <../left)" = "15 10" ] || no_setup "the first launch"
+steps=$(sort ../log | sed -n 's/^rank . starts at step //p' | xargs)
+[ "$status $steps" = "0 10 10" ] && right "both ranks restart from step 10"
+wrong "the status is $status, and the ranks restart from the steps $steps"

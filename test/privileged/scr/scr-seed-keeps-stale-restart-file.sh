@@ -32,7 +32,7 @@ int main(int argc, char **argv) {
 }
 C
 build "$T/model.c"
-run --ranks 1 -- ../model || no_setup "the job"
+SCR_KEDGE_INHERIT=1 run --ranks 1 -- ../model || no_setup "the job" # which saves what release 0.6.0 saved with no setting
 if ! run --ranks 1 --max-failures 1 -- ../model >../log 2>&1; then
   ! control && grep -q 'berg.*SCR_KEDGE_INHERIT=0' ../log || wrong "the restart failed: $(cat ../log)"
   SCR_KEDGE_INHERIT=0 run --ranks 1 -- ../model || wrong "the way on does not work"
