@@ -257,6 +257,8 @@ func (c *Client) BeforeWrite(name string) error {
 }
 
 // Wait blocks until the rank's latest checkpoint reaches level, or is skipped.
+// If the call returned ErrUnrecorded, a wait for Saved returns that too, with the
+// Info of the saved checkpoint. Only a wait for Durable vouches for such a pin.
 func (c *Client) Wait(level Level, timeout time.Duration) (Info, error) {
 	var info C.kedge_info_t
 	err := c.result(C.kedge_wait(c.k, C.int(level), C.double(timeout.Seconds()), &info))

@@ -24,4 +24,12 @@ A second model looked for a way to refuse or to keep, also by reading:
 - `unrecorded-pin-drains` hung until its limit of 110 s, and `TestAPinIsWithheldUntilItIsWitnessed` failed.
 - Ranks hear of their calls in order. So after one pin in an outage, the waits for the next three checkpoints, which were no pins, all timed out too.
 
-A program that waits for its saves would thus stand still, or end, in every outage that has a pin. No byte more is kept, since the pin dies with the nodes either way. The change was undone, and the script is expected to fail.
+A program that waits for its saves would thus stand still, or end, in every outage that has a pin. No byte more is kept, since the pin dies with the nodes either way. That change was undone.
+
+**Fix, in the end.** The second way above was taken after all, since a wait that returns `KEDGE_OK` is a promise, and this one could not be kept. A wait for `KEDGE_SAVED` repeats its call's `KEDGE_UNRECORDED`, and fills in the checkpoint as usual. The library remembers only the number of that call, so nothing stalls, and waits on later calls give what they gave before. Only a wait for `KEDGE_DURABLE` vouches for such a pin.
+
+The wait repeats the result even if the store has come back meanwhile. To know better, it would need word from the leader about a call that is already settled. That would spare a few programs one harmless result, and would make it depend on timing.
+
+**Cost.** A program that pins, and demands `KEDGE_OK` from the wait, now stops in an outage. The changelog has the step. Seven of the tests' own programs needed it, and so did the fault suite's rank. The SCR and VeloC libraries, the watcher and the examples never pin. `kedge files save --pin` already went on to wait for the store.
+
+**Tests.** The script passes. `TestOnlyAWaitForDurableVouchesForAPinThatTheStoreMissed`, `fortran-wait-repeats-unrecorded.sh` and `unrecorded-pin-drains.sh` check Go, Fortran and Python.

@@ -2,6 +2,8 @@ package bindings_test
 
 import (
 	"crypto/rand"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -27,17 +29,43 @@ func TestAPinIsOwedUntilItIsSaved(t *testing.T) {
 	require.ErrorIs(t, k.SkipCall(-1, client.Pin, "it has not converged"), client.ErrSkipped)
 	require.ErrorIs(t, k.SkipCall(2, client.Pin, "it has not converged"), client.ErrSkipped)
 	for _, step := range []int64{2, 3} {
-		if err := k.Checkpoint(step, client.Pin); err != nil {
-			require.ErrorIs(t, err, client.ErrUnrecorded)
+		called := k.Checkpoint(step, client.Pin)
+		_, waited := k.Wait(client.Saved, client.Forever)
+		if called != nil || waited != nil {
+			require.ErrorIs(t, called, client.ErrUnrecorded)
+			require.ErrorIs(t, waited, client.ErrUnrecorded)
 		}
-		_, err := k.Wait(client.Saved, client.Forever)
-		require.NoError(t, err)
 	}
 	require.NoError(t, k.Close())
 	status, err := cluster.Status(t.Context())
 	require.NoError(t, err)
 	require.Len(t, status.MissedPins, 1)
 	require.EqualValues(t, -1, status.MissedPins[0].Step)
+}
+
+func TestOnlyAWaitForDurableVouchesForAPinThatTheStoreMissed(t *testing.T) {
+	cluster := localtest.Up(t, local.Config{Nodes: 3, Racks: 3})
+	k := openRank(t, cluster, rand.Text(), 0, 1)
+	reaches := func(level client.Level, step int64, want error) {
+		info, err := k.Wait(level, client.Forever)
+		require.ErrorIs(t, err, want)
+		require.Equal(t, step, info.Step)
+	}
+	require.NoError(t, k.Checkpoint(1, client.Required))
+	reaches(client.Durable, 1, nil)
+
+	store, away := filepath.Join(cluster.Dir(), "store"), filepath.Join(cluster.Dir(), "away")
+	require.NoError(t, os.Rename(store, away))
+	require.ErrorIs(t, k.Checkpoint(2, client.Pin), client.ErrUnrecorded)
+	reaches(client.Saved, 2, client.ErrUnrecorded)
+	require.NoError(t, k.Checkpoint(3, client.Required))
+	reaches(client.Saved, 3, nil)
+	require.ErrorIs(t, k.Checkpoint(4, client.Pin), client.ErrUnrecorded)
+	reaches(client.Saved, 4, client.ErrUnrecorded)
+
+	require.NoError(t, os.Rename(away, store))
+	reaches(client.Durable, 4, nil)
+	require.NoError(t, k.Close())
 }
 
 func TestCloseReportsASkipThatNoOtherCallHas(t *testing.T) {

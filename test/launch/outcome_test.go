@@ -48,6 +48,9 @@ func flawed(flaw string) {
 		if err == nil || errors.Is(err, client.ErrUnrecorded) {
 			_, err = k.Wait(client.Saved, client.Forever)
 		}
+		if errors.Is(err, client.ErrUnrecorded) {
+			err = nil
+		}
 	}
 	if flaw == "no-close" {
 		os.Exit(0)

@@ -294,6 +294,9 @@ func (r *recordingRank) tellOfStall(e history.Event, clock stopwatch) (over func
 // listen waits so long for the outcome of the checkpoint of step.
 func (r *recordingRank) listen(step int64, limit time.Duration) error {
 	info, err := r.kedge.Wait(client.Saved, limit)
+	if errors.Is(err, client.ErrUnrecorded) { // it is saved, and the record has the same word from the call
+		err = nil
+	}
 	if err == nil {
 		r.report(history.Saved, info)
 	} else if errors.Is(err, client.ErrSkipped) {

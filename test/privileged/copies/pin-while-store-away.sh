@@ -1,8 +1,8 @@
 #!/bin/bash
-# A job pins step 20 while the store is away. The call returns KEDGE_UNRECORDED, and the checkpoint is reported saved. The allocation ends before the
+# A job pins step 20 while the store is away. The call returns KEDGE_UNRECORDED, and the job waits for the save. The allocation ends before the
 # store is back. The next one has other nodes, and goes on from step 10.
-# Wrong: the pin is neither kept nor listed as missed, and `kedge drain --wait` gives 0.
-# Right (promise 13): a pin that was reported saved is kept, or the operator is told. Not reporting it saved will do too.
+# Wrong: the wait returned KEDGE_OK, the pin is neither kept nor listed as missed, and `kedge drain --wait` gives 0.
+# Right (promise 13): a pin whose wait returned KEDGE_OK is kept, or the operator is told. The save itself does not wait for the store.
 # With CONTROL=1 the store stays.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 for i in 0 1 2; do agent "n$i" "r$i" A --nodes 3; done; up 3
@@ -11,7 +11,8 @@ await said first durable
 control || mv "$S" "$S.away"
 touch away
 await test -e called
-within 5 said first "saved step 20" || right "the pin was not reported saved"
+within 120 said first "saved step 20" || wrong "the outage held up the save: $(cat first)"
+said first "unrecorded wait step 20" && right "the wait did not vouch for the pin"
 cat first
 stop n0 n1 n2; crash
 control || mv "$S.away" "$S"

@@ -73,6 +73,7 @@ int main(int argc, char **argv) {
             rc = kedge_checkpoint(k, step, strcmp(verb, "pin") ? 0 : KEDGE_PIN);
             if (rc == KEDGE_UNRECORDED) rc = 0;
             if (!rc && strcmp(verb, "hasty")) rc = kedge_wait(k, KEDGE_SAVED, 200, NULL);
+            if (rc == KEDGE_UNRECORDED) rc = 0;
         }
         printf("%s %ld %s\n", verb, step, rc ? kedge_error(k) : "ok");
     }

@@ -27,8 +27,9 @@ int main(int argc, char **argv) {
   } else if (!failed) {
     for (int i = 0; i < CELLS; i++) field[i] = value(step, i);
     int rc = kedge_checkpoint(k, step, KEDGE_REQUIRED | (argc > 3 ? KEDGE_PIN : 0));
-    if (rc == 3) rc = 0; /* KEDGE_UNRECORDED, which releases lack */
-    failed = rc || kedge_wait(k, strcmp(argv[2], "saved") ? KEDGE_DURABLE : KEDGE_SAVED, 60, NULL);
+    const int unrecorded = 3; /* KEDGE_UNRECORDED, which early releases lack */
+    if (!rc || rc == unrecorded) rc = kedge_wait(k, strcmp(argv[2], "saved") ? KEDGE_DURABLE : KEDGE_SAVED, 60, NULL);
+    failed = rc && rc != unrecorded;
   }
   if (failed) puts(kedge_error(k));
   if (wrong) printf("step %d was restored, and is not what step %d saved\n", (int)from.step, (int)step);
