@@ -99,7 +99,6 @@ Later testers, also models, left these without a script:
 
 Models that tried to break the latest fixes left these. They saw most of them only by reading.
 
-- Under `proctrack/pgid`, the escort's witness [may hold up a step's end](bugs/warned-helper-bars-finish.md) for a minute.
 - A job that a step of `kedge launch` submits keeps its `KEDGE_RUN`.
 - The first pin with no agents after each allocation spends an epoch, which the limit on IDs does not count. A clock that is years fast can put the epoch beyond a later `kedge recover`.
 - A list with no agents looks at one checkpoint after another, so it may time out on a slow bucket.

@@ -31,6 +31,14 @@ PartitionName=long Nodes=ALL Default=YES State=UP GraceTime=${GRACE:-0}
 PartitionName=debug Nodes=ALL State=UP PriorityTier=2
 $MORE_CONF
 END
+# Slurm's cgroups lie below one of the script's own.
+if [ "${TRACK:-}" = proctrack/cgroup ]; then
+  group=/sys/fs/cgroup/freezer$(sed -n 's/.*:freezer://p' /proc/self/cgroup)/${T##*/}
+  mkdir -p "$group" cgroup/freezer && mount --bind "$group" cgroup/freezer || no_setup "no freezer cgroup"
+  printf 'CgroupPlugin=cgroup/v1\nCgroupMountpoint=%s\n' "$T/cgroup" >cgroup.conf
+  remove_group() { kill -9 $(find "$group" -name cgroup.procs -exec cat {} +); find "$group" -depth -type d -exec rmdir {} +; }
+  at_exit 'umount "$T/cgroup/freezer"; within 10 remove_group'
+fi
 munge="munged --force --key-file $T/munge.key --socket $T/own/munge.socket --pid-file $T/own/munge.pid --seed-file $T/own/munge.seed --log-file $T/own/munge.log"
 $munge || no_setup "munged"
 slurmctld -D >ctld.log 2>&1 &

@@ -45,7 +45,7 @@ static void signal_agent(void) {
     kill(agent.pid, SIGUSR1);
 }
 
-/* Slurm ends it with the step. It must not keep the task's streams, or its link to MPI, open. */
+/* It ends with the step, or soon after the task. It must not keep the task's streams, or its link to MPI, open. */
 static int sigwatch(void *task) {
   sigset_t all;
   siginfo_t s;
@@ -59,25 +59,35 @@ static int sigwatch(void *task) {
   _exit(0);
 }
 
-static int leave_group(void *task) { return setpgid(0, 0), sigwatch(task); }
+static int become_sibling(void *task) {
+  setpgid(0, 0);
+  return sigwatch(task);
+}
 
 static int leave_orphan(void *task) {
   if (!fork()) sigwatch(task);
   _exit(0);
 }
 
-/* No process may be both in the tasks' group and a child of Slurm's daemon, which stops reaping at the last task and then waits for that group to empty.
- * So there are two. proctrack/cgroup and linuxproc signal a sibling in a group of its own, and proctrack/pgid an orphan in the tasks'. */
+/* proctrack/cgroup and linuxproc signal the children of Slurm's daemon, and proctrack/pgid the tasks' group. No process
+ * may be both: the daemon stops reaping at the last task, and then waits for that group to empty. So there is a sibling
+ * in a group of its own, and an orphan in the tasks'. */
 static void post_sigwatch(void) {
   static _Alignas(16) char stack[SIGWATCH_STACK_BYTES];
   sigset_t all, own;
   pid_t task = getpid();
+  int posted[2];
+  if (pipe(posted)) return;
   sigfillset(&all);
   sigprocmask(SIG_SETMASK, &all, &own);
   daemon_pid = getppid();
   pid_t parent = clone(leave_orphan, stack + sizeof stack, 0, &task); /* its end sends the program no SIGCHLD */
   if (parent > 0) waitpid(parent, NULL, __WCLONE);
-  clone(leave_group, stack + sizeof stack, CLONE_PARENT | SIGCHLD, &task);
+  clone(become_sibling, stack + sizeof stack, CLONE_PARENT | SIGCHLD, &task);
+  /* Both close the pipe once they are in place. Otherwise a short task could end with the sibling in its group. */
+  close(posted[1]);
+  for (char none; posted[1] < FD_SETSIZE && read(posted[0], &none, 1) > 0;) continue;
+  close(posted[0]);
   sigprocmask(SIG_SETMASK, &own, NULL);
 }
 
