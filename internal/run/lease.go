@@ -31,10 +31,21 @@ func readPulse(ctx context.Context, location string, limit time.Duration) *pulse
 	return &p
 }
 
+// takesRenewals reports whether a live leader could have renewed its lease. On a store that is full or read-only, the
+// lease stands still while the job saves on.
+func takesRenewals(ctx context.Context, location string, limit time.Duration) bool {
+	return withStore(ctx, location, limit, func(ctx context.Context, st store.Store) error {
+		return ledger.ProbeLease(ctx, st, probeNonce)
+	}) == nil
+}
+
+// probeNonce is the same for each probe, so that those which are cut short leave one file at most.
+var probeNonce = rand.Uint64()
+
 // leaseWatch tells a cluster that has died from one that only this machine cannot reach, and whose job may be saving.
 type leaseWatch struct {
-	last  *pulse
-	since time.Time
+	last          *pulse
+	since, probed time.Time
 }
 
 // still returns an observation's LeaseStill.
@@ -43,17 +54,12 @@ func (w *leaseWatch) still(ctx context.Context, location string, o supervisor.Ob
 	if o.Status == nil {
 		now = readPulse(ctx, location, waits.PeekTimeout)
 	}
-	if now != nil && !takesRenewals(ctx, location) { // a lease that nobody could renew proves nothing
-		now = nil
+	isStill := now != nil && w.last != nil && *now == *w.last && o.Asleep <= waits.OustWait
+	if isStill && time.Since(w.probed) > waits.ProbeLeaseEvery {
+		isStill, w.probed = takesRenewals(ctx, location, waits.AskTimeout), time.Now()
 	}
-	if now == nil || w.last == nil || *now != *w.last || o.Asleep > waits.OustWait {
-		w.last, w.since = now, time.Now()
+	if !isStill {
+		w.last, w.since, w.probed = now, time.Now(), time.Now()
 	}
 	return time.Since(w.since)
-}
-
-func takesRenewals(ctx context.Context, location string) bool {
-	return withStore(ctx, location, waits.PeekTimeout, func(ctx context.Context, st store.Store) error {
-		return ledger.ProbeLease(ctx, st, rand.Uint64())
-	}) == nil
 }

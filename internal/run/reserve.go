@@ -205,7 +205,7 @@ func (r *reserve) rebuild(ctx context.Context, o supervisor.Observation, allocat
 	// Agents that cannot be stopped, and still renew their lease, would keep new ones out of the store.
 	rpc.Sleep(ctx, waits.AskTimeout-time.Since(began))
 	after := readPulse(ctx, r.site.Store, waits.JoinWait)
-	if before == nil || after == nil {
+	if before == nil || after == nil || !takesRenewals(ctx, r.site.Store, waits.JoinWait) {
 		r.stillSince = time.Now()
 		return delivery{err: errStoreSilent}
 	}

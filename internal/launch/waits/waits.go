@@ -25,6 +25,8 @@ const (
 	HedgeEvery = 400 * time.Millisecond
 	// PeekTimeout is all that a job with no cluster yet spends looking for one.
 	PeekTimeout = time.Second
+	// ProbeLeaseEvery spaces the writes which show that a lease could be renewed. A change of leader is over before the first.
+	ProbeLeaseEvery = StillLimit / 10
 )
 
 // Telling a dead node from a failed program.
