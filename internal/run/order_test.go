@@ -85,7 +85,7 @@ func TestAStepThatKedgeCannotPlaceIsRefused(t *testing.T) {
 		"mpirun -n 1 ./ocean : ./ice":    "its number of ranks",
 		"time srun true":                 "straight before",
 	} {
-		require.ErrorContains(t, Step(strings.Fields(command)), why)
+		require.ErrorContains(t, Step(strings.Fields(command), false), why)
 	}
 	require.False(t, hasNote(dir, stepStarted))
 }

@@ -19,11 +19,12 @@ import (
 	"halyard.example/kedge/internal/launch/slurm"
 )
 
-// stepStarted is left in the scratch directory by the first Step.
+// stepStarted is left in the scratch directory by the first Step that is no helper.
 const stepStarted = "step-started"
 
 // Step becomes a launcher of a job's script, on the nodes of the launch that started the script.
-func Step(command []string) error {
+// A helper runs beside the model, and a signal to its step says nothing of the job.
+func Step(command []string, helper bool) error {
 	l, args := mpi.LauncherOf(command[0]), command[1:]
 	if l <= mpi.Script {
 		return errcode.New(errcode.Invalid, "kedge launch cannot place the ranks of %s; put it straight before srun, mpirun or mpiexec", command[0])
@@ -39,7 +40,7 @@ func Step(command []string) error {
 	if hostfile := os.Getenv(hostfileVariable); hostfile != "" {
 		if arg, ok := l.PlacesItself(args); ok {
 			return ownHosts(arg, command[0])
-		} else if args, err = prepareStep(l, args, hostfile); err != nil {
+		} else if args, err = prepareStep(l, args, hostfile, helper); err != nil {
 			return err
 		}
 	}
@@ -47,7 +48,7 @@ func Step(command []string) error {
 }
 
 // prepareStep sets a launcher's environment in this process, and returns its arguments.
-func prepareStep(l mpi.Launcher, args []string, hostfile string) ([]string, error) {
+func prepareStep(l mpi.Launcher, args []string, hostfile string, helper bool) ([]string, error) {
 	text, err := os.ReadFile(hostfile)
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "use kedge launch in the script that kedge run starts, or unset %s: %w", hostfileVariable, err)
@@ -69,20 +70,20 @@ func prepareStep(l mpi.Launcher, args []string, hostfile string) ([]string, erro
 	if l != mpi.Srun {
 		args, err = prepareMpirun(l, args, launched, scratch, job != nil)
 	} else if job != nil {
-		args, err = prepareSrun(job, args, launched, hostfile)
+		args, err = prepareSrun(job, args, launched, hostfile, helper)
 	}
-	if err != nil {
-		return nil, err
+	if err != nil || helper {
+		return args, err
 	}
 	return args, os.WriteFile(filepath.Join(scratch, stepStarted), nil, 0o600)
 }
 
-func prepareSrun(job slurm.Job, args, launched []string, hostfile string) ([]string, error) {
-	kedge, err := os.Executable()
-	if err != nil {
-		return nil, err
+func prepareSrun(job slurm.Job, args, launched []string, hostfile string, helper bool) ([]string, error) {
+	args, err := job.PrepareSrun(args, launched, hostfile)
+	if err != nil || helper {
+		return args, err
 	}
-	args, err = job.PrepareSrun(args, launched, hostfile)
+	kedge, err := os.Executable()
 	return slurm.WithSigwatch(args, kedge), err
 }
 

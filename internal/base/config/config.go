@@ -31,7 +31,7 @@ const (
 
 var (
 	// Consent to destroy something is given each time, never left lying around.
-	commandLineOnly = []string{"yes", "force", "wipe", "as-is", "help", "version", fileFlag}
+	commandLineOnly = []string{"yes", "force", "wipe", "as-is", "helper", "help", "version", fileFlag}
 	// These need their command's name in a variable. Environment modules, for one,
 	// set KEDGE_DIR to where a package is installed.
 	tooGeneric = []string{"dir", "name", "host", "job", "run", "rank", "size"}

@@ -20,3 +20,12 @@ func (s *supervisor) hearSignals() {
 		s.signalled.fatal = s.signalled.fatal || is.GetSignals().GetFatal() > was.GetSignals().GetFatal()
 	}
 }
+
+// signalledReason says why a job that exited with 0 counts as stopped.
+func (s *supervisor) signalledReason() string {
+	const reason = "the job exited with status 0 after a signal to its steps, so it may not have finished"
+	if s.layout.Scripted {
+		return reason + "; if the signal was for a helper, start that with `kedge launch --helper`"
+	}
+	return reason
+}

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A script starts a monitor beside its model, each with `kedge launch`. Once the model has finished, it ends the monitor with `scancel --signal=USR1 JOB.STEP`, and that exits with 0.
+# A script starts a monitor beside its model, with `kedge launch --helper`. Once the model has finished, it ends the monitor with `scancel --signal=USR1 JOB.STEP`, and that exits with 0.
 # Wrong: the finished job is called stopped, with status 75, at every run.
 # Right: status 0. With CONTROL=1 the script ends the monitor through a file.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
@@ -13,7 +13,7 @@ M
 cat >script <<'M'
 set -e
 rm -f step enough
-kedge launch -- srun --overlap -n 1 sh monitor &
+kedge launch --helper -- srun --overlap -n 1 sh monitor &
 until [ -s step ]; do sleep 0.1; done
 kedge launch -- srun --overlap -n 2 ./stepper 99 3
 if [ -n "$CONTROL" ]; then touch enough; else scancel --signal=USR1 "$(cat step)"; fi
