@@ -34,7 +34,7 @@ func (s *supervisor) settle() {
 	case s.stop.advised && !s.Watched, len(s.Signals) > 0: // either may be heard of only after the exit
 		s.result = s.stop.result()
 	case s.signalled.any:
-		s.result = Result{Outcome: Stopped, Reason: s.signalledReason(), Requeue: s.stop.reason == "" || s.stop.requeue}
+		s.result = Result{Outcome: Stopped, Reason: signalledReason(s.layout.Scripted), Requeue: s.stop.reason == "" || s.stop.requeue}
 	case s.stop.cutShort && !s.evidence().witnessed(): // Slurm has signalled the ranks together with the agents
 		s.result = Result{Outcome: Stopped, Reason: "the job left as it was preempted", Requeue: true}
 	default:

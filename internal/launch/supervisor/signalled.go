@@ -22,9 +22,9 @@ func (s *supervisor) hearSignals() {
 }
 
 // signalledReason says why a job that exited with 0 counts as stopped.
-func (s *supervisor) signalledReason() string {
+func signalledReason(scripted bool) string {
 	const reason = "the job exited with status 0 after a signal to its steps, so it may not have finished"
-	if s.layout.Scripted {
+	if scripted {
 		return reason + "; if the signal was for a helper, start that with `kedge launch --helper`"
 	}
 	return reason
