@@ -109,9 +109,6 @@ func (p *pulse) update(o Observation, run *pb.RunStatus) {
 // hang describes the hang, if there is one.
 func (p *pulse) hang(now time.Time, run *pb.RunStatus) string {
 	silence := now.Sub(p.heard)
-	if p.suspended != 0 && min(silence, now.Sub(p.suspendedAt)) > waits.MaxSuspended {
-		return fmt.Sprintf("process %d of the job has been stopped by a signal, and the ranks are silent", p.suspended)
-	}
 	if !p.died.IsZero() && min(silence, now.Sub(p.died)) > max(waits.MinOrphaned, 2*p.longest) {
 		return fmt.Sprintf("a rank left without kedge_close, and the other %d have been silent for %v", run.GetConnected(), silence.Round(time.Second))
 	}
@@ -119,10 +116,17 @@ func (p *pulse) hang(now time.Time, run *pb.RunStatus) string {
 	if limit == 0 && p.saves >= rhythmSaves {
 		limit = max(waits.MinSilence, silenceFactor*p.longest)
 	}
-	if limit == 0 || min(silence, now.Sub(p.excused)) <= limit {
-		return ""
+	quiet := min(silence, now.Sub(p.excused))
+	if limit != 0 && quiet > limit {
+		// If this was only a long step, the next launch gets through it.
+		p.longest = max(p.longest, silence)
+		return fmt.Sprintf("no rank has called Kedge for %v (if a step can take that long, set --hang-after)", silence.Round(time.Second))
 	}
-	// If this was only a long step, the next launch gets through it.
-	p.longest = max(p.longest, silence)
-	return fmt.Sprintf("no rank has called Kedge for %v (if a step can take that long, set --hang-after)", silence.Round(time.Second))
+	// This goes by the same clock, so the shorter limit always comes first. But ranks
+	// that are not coupled would go on asking for advice, so that puts it off only for a while.
+	stopped := min(silence, now.Sub(p.suspendedAt))
+	if p.suspended != 0 && (min(stopped, quiet) > waits.MaxSuspended || stopped > waits.MaxSuspendedAlone) {
+		return fmt.Sprintf("process %d of the job has been stopped by a signal, and the ranks are silent", p.suspended)
+	}
+	return ""
 }

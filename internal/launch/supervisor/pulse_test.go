@@ -34,3 +34,36 @@ func TestTheSilenceBeforeARestoreIsAStep(t *testing.T) {
 	p.update(Observation{Now: start.Add(time.Second + time.Hour), Status: status}, &pb.RunStatus{Waiting: true})
 	require.Equal(t, time.Hour, p.longest)
 }
+
+// stoppedRank stops a rank at the start, and returns the first verdict and its time. The last advice is dated so much later.
+func stoppedRank(hangAfter, late, lookEvery time.Duration) (verdict string, after time.Duration) {
+	p := pulse{hangAfter: hangAfter}
+	p.start(start)
+	for ; verdict == "" && after < time.Hour; after += lookEvery {
+		node := &pb.NodeStatus{Up: true, Connected: 1, IdleMs: after.Milliseconds(), AdvisingMs: min(after, late).Milliseconds()}
+		run := &pb.RunStatus{LastId: 1}
+		p.update(Observation{Now: start.Add(after), Status: &pb.Status{Nodes: []*pb.NodeStatus{node}}, Suspended: 7}, run)
+		verdict = p.hang(start.Add(after), run)
+	}
+	return verdict, after - lookEvery
+}
+
+func TestTheShorterLimitNamesAHangHoweverLateTheAdviceIsDated(t *testing.T) {
+	for _, late := range []time.Duration{0, time.Second, 2 * time.Second, 5 * time.Second} {
+		for _, lookEvery := range []time.Duration{50 * time.Millisecond, 3 * time.Second} {
+			verdict, after := stoppedRank(3*time.Second, late, lookEvery)
+			require.Contains(t, verdict, "no rank has called Kedge")
+			require.LessOrEqual(t, after, late+3*time.Second+lookEvery)
+
+			verdict, after = stoppedRank(time.Minute, late, lookEvery)
+			require.Contains(t, verdict, "stopped by a signal")
+			require.LessOrEqual(t, after, late+4*time.Second+lookEvery)
+		}
+	}
+}
+
+func TestRanksThatGoOnAskingForAdviceDoNotHideAStoppedOne(t *testing.T) {
+	verdict, after := stoppedRank(0, time.Hour, time.Second)
+	require.Contains(t, verdict, "stopped by a signal")
+	require.Equal(t, 13*time.Second, after)
+}

@@ -54,6 +54,8 @@ const (
 	MinOrphaned = 5 * time.Second
 	// MaxSuspended is longer than the leader takes to see that a whole node is frozen.
 	MaxSuspended = 4 * time.Second
+	// MaxSuspendedAlone takes its place while other ranks seem to ask for advice, whose report can be seconds late.
+	MaxSuspendedAlone = 3 * MaxSuspended
 )
 
 // Starting and ending processes.
