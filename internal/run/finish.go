@@ -35,7 +35,7 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 			result.LeaveUndrained(err, r.last)
 			err = nil
 		}
-		result.HeedHalt(r.halt.Load())
+		result.HeedHalt(r.halt.Load(), r.last.GetHalts())
 		r.awaitRelease(ctx, err == nil && result.Outcome == Finished)
 	}
 	if !result.Ousted && (h.Launches > 0 || r.TakeOver && !result.Elsewhere && facts.HeldBy(r.last, r.site.allocation)) { // or else the outputs are another `kedge run`'s to move
@@ -47,6 +47,7 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 			return firststart.RecordStop(ctx, st, rankenv.LaunchPrefix+r.name)
 		})
 	}
+	r.lookForHalt(ctx, &result)
 	if !result.Ousted && !errors.Is(context.Cause(ctx), errReplaced) && (h.Launches > 0 || r.waited || h.Last.GetFork() != "") {
 		last := lastPost(result, err, r.last, s)
 		if last.state == jobstate.Finished && r.verb == "import" {

@@ -17,6 +17,7 @@ import (
 // so while an answer is late, new clients look for a successor.
 type poller struct {
 	store   string
+	name    string                // its supervisor's ID
 	client  *operator.Client      // the last to get an answer
 	last    *pb.Status            // and that answer
 	drained bool                  // the store had all that was due, by the last answer that could tell
@@ -76,7 +77,7 @@ func (p *poller) poll(ctx context.Context) (*pb.Status, error) {
 		err    error
 	}
 	replies, open := make(chan reply), 0
-	launcher := &pb.Launcher{AgeMs: time.Since(p.started).Milliseconds(), FailedRun: p.failedRun, Watches: p.watches}
+	launcher := &pb.Launcher{Name: p.name, AgeMs: time.Since(p.started).Milliseconds(), FailedRun: p.failedRun, Watches: p.watches}
 	question := &pb.Command{Verb: pb.Command_STATUS, Brief: true}
 	if !p.guest {
 		question.Supervising, question.Launcher = true, launcher

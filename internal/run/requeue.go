@@ -8,9 +8,31 @@ import (
 	"syscall"
 
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
 )
+
+// lookForHalt is the last look before a requeue. The leader refuses any halt that comes after it.
+func (r *runner) lookForHalt(ctx context.Context, result *Result) {
+	if result.HeedHalt(r.halt.Load(), 0); !r.Requeue || !result.Requeue || result.Elsewhere {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
+	defer cancel()
+	answer, _ := answerTo(ctx, r.Store, &pb.Command{Verb: pb.Command_REQUEUE, From: r.name}) // lookForStoredHalt makes up for none
+	result.HeedHalt(answer.GetStatus().GetHaltUnixMs(), answer.GetStatus().GetHalts())
+}
+
+// lookForStoredHalt is for when the agents have ended. It finds a halt that went to a leader which this process could not reach.
+func (r *runner) lookForStoredHalt(ctx context.Context, result *Result) {
+	if r.Requeue && result.Requeue {
+		ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
+		defer cancel()
+		entry, _ := lastEntry(ctx, r.Store) // a store that is down must not end the campaign
+		result.HeedHalt(0, entry.GetHalts())
+	}
+}
 
 // requeue does no harm if Slurm has requeued the job already.
 func (r *runner) requeue(ctx context.Context, reason string) error {
@@ -29,7 +51,7 @@ func (r *runner) requeue(ctx context.Context, reason string) error {
 func (r *runner) requeueAtTerm(ctx context.Context, result Result) {
 	for r.site.limit.Await(ctx); ctx.Err() == nil; rpc.Sleep(ctx, waits.PollEvery) {
 		if slices.Contains(r.signalsSoFar(), os.Signal(syscall.SIGTERM)) {
-			if result.HeedHalt(r.halt.Load()); result.Requeue {
+			if r.lookForHalt(ctx, &result); result.Requeue {
 				_ = r.requeue(ctx, result.Reason) // Run tries again, and reports
 			}
 			return

@@ -129,6 +129,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 		}
 	}
 	result, err := r.runOnceStoreAnswers(ctx)
+	r.lookForStoredHalt(ctx, &result)
 	result, err = r.leave(ctx, result, err)
 	if errors.Is(context.Cause(ctx), errReplaced) {
 		return Result{Outcome: GaveUp, Reason: errReplaced.Error(), Launches: result.Launches}, nil

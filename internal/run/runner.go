@@ -32,7 +32,6 @@ var errAgentsEnded = errcode.New(errcode.NoAgent, "the agents were ended togethe
 // runner is the impure half of Run.
 type runner struct {
 	Config
-	name string // its supervisor's ID
 	site *site
 	poller
 	poster *poster
@@ -307,13 +306,17 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 
 // ask has the leader do a command that may take long. It dials for itself, since the poller may close its client at any time.
 func ask(ctx context.Context, store string, command *pb.Command) error {
+	_, err := answerTo(ctx, store, command)
+	return err
+}
+
+func answerTo(ctx context.Context, store string, command *pb.Command) (*pb.Answer, error) {
 	leader, err := operator.Dial(ctx, store)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer leader.Close()
-	_, err = leader.Do(ctx, command)
-	return err
+	return leader.Do(ctx, command)
 }
 
 // carryOut is ask, for the supervisor.

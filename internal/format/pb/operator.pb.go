@@ -46,34 +46,36 @@ const (
 	Command_TAKE_OVER        Command_Verb = 40 // allocation to is ready to take the job from allocation from; it must be repeated, or it lapses
 	Command_HAND_OVER        Command_Verb = 41 // from's model has ended, so epoch id makes way for one of to; after an error, nothing has changed
 	// Either side of a hand-over may leave the job to the other before it has resumed. Whichever the leader grants first bars the other.
-	Command_FORGO     Command_Verb = 42 // donor from asks to be released as soon as nothing depends on it
-	Command_GIVE_BACK Command_Verb = 43 // from asks that its donors are kept
+	Command_FORGO     Command_Verb = 42  // donor from asks to be released as soon as nothing depends on it
+	Command_GIVE_BACK Command_Verb = 43  // from asks that its donors are kept
+	Command_REQUEUE   Command_Verb = 200 // the `kedge run` named in from will requeue its job, unless the status that answers has a halt; later halts fail
 )
 
 // Enum value maps for Command_Verb.
 var (
 	Command_Verb_name = map[int32]string{
-		0:  "VERB_UNSPECIFIED",
-		1:  "STATUS",
-		2:  "LIST",
-		3:  "PIN",
-		4:  "UNPIN",
-		5:  "DRAIN",
-		6:  "VERIFY",
-		7:  "HALT",
-		8:  "ROLLBACK",
-		9:  "RESET",
-		10: "RECOVER",
-		11: "PLAN_RESTORE",
-		12: "STAGE",
-		13: "CLEAN",
-		20: "KEEP",
-		21: "GIVE_UP",
-		80: "MARK",
-		40: "TAKE_OVER",
-		41: "HAND_OVER",
-		42: "FORGO",
-		43: "GIVE_BACK",
+		0:   "VERB_UNSPECIFIED",
+		1:   "STATUS",
+		2:   "LIST",
+		3:   "PIN",
+		4:   "UNPIN",
+		5:   "DRAIN",
+		6:   "VERIFY",
+		7:   "HALT",
+		8:   "ROLLBACK",
+		9:   "RESET",
+		10:  "RECOVER",
+		11:  "PLAN_RESTORE",
+		12:  "STAGE",
+		13:  "CLEAN",
+		20:  "KEEP",
+		21:  "GIVE_UP",
+		80:  "MARK",
+		40:  "TAKE_OVER",
+		41:  "HAND_OVER",
+		42:  "FORGO",
+		43:  "GIVE_BACK",
+		200: "REQUEUE",
 	}
 	Command_Verb_value = map[string]int32{
 		"VERB_UNSPECIFIED": 0,
@@ -97,6 +99,7 @@ var (
 		"HAND_OVER":        41,
 		"FORGO":            42,
 		"GIVE_BACK":        43,
+		"REQUEUE":          200,
 	}
 )
 
@@ -383,6 +386,7 @@ type Launcher struct {
 	Watches       bool                   `protobuf:"varint,3,opt,name=watches,proto3" json:"watches,omitempty"`                     // the program does not call Kedge
 	SetStep       int64                  `protobuf:"varint,4,opt,name=set_step,json=setStep,proto3" json:"set_step,omitempty"`      // of the last of its sets whose save has begun
 	SetAgeMs      int64                  `protobuf:"varint,5,opt,name=set_age_ms,json=setAgeMs,proto3" json:"set_age_ms,omitempty"` // since the program wrote that
+	Name          string                 `protobuf:"bytes,200,opt,name=name,proto3" json:"name,omitempty"`                          // which no other has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +454,13 @@ func (x *Launcher) GetSetAgeMs() int64 {
 		return x.SetAgeMs
 	}
 	return 0
+}
+
+func (x *Launcher) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type Answer struct {
@@ -709,7 +720,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xbe\x06\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xcc\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -732,7 +743,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x02to\x18\x8d\x01 \x01(\tR\x02to\x12%\n" +
 	"\x06stages\x18\x8e\x01 \x03(\v2\f.kedge.StageR\x06stages\x12\x1c\n" +
 	"\tafter_run\x18\x90\x01 \x01(\tR\bafterRun\x12\x13\n" +
-	"\x04size\x18\x8f\x01 \x01(\rR\x04size\"\x94\x02\n" +
+	"\x04size\x18\x8f\x01 \x01(\rR\x04size\"\xa2\x02\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -757,11 +768,12 @@ const file_operator_proto_rawDesc = "" +
 	"\tTAKE_OVER\x10(\x12\r\n" +
 	"\tHAND_OVER\x10)\x12\t\n" +
 	"\x05FORGO\x10*\x12\r\n" +
-	"\tGIVE_BACK\x10+\"\x04\b\x16\x10\x16B\a\n" +
+	"\tGIVE_BACK\x10+\x12\f\n" +
+	"\aREQUEUE\x10\xc8\x01\"\x04\b\x16\x10\x16B\a\n" +
 	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\">\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
-	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\"\x93\x01\n" +
+	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\"\xa8\x01\n" +
 	"\bLauncher\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x1d\n" +
 	"\n" +
@@ -769,7 +781,8 @@ const file_operator_proto_rawDesc = "" +
 	"\awatches\x18\x03 \x01(\bR\awatches\x12\x19\n" +
 	"\bset_step\x18\x04 \x01(\x03R\asetStep\x12\x1c\n" +
 	"\n" +
-	"set_age_ms\x18\x05 \x01(\x03R\bsetAgeMs\"\xf1\x01\n" +
+	"set_age_ms\x18\x05 \x01(\x03R\bsetAgeMs\x12\x13\n" +
+	"\x04name\x18\xc8\x01 \x01(\tR\x04name\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +

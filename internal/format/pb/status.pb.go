@@ -1397,7 +1397,7 @@ type Event struct {
 	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	UnixMs int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// One of epoch, run, saved, skipped, drain, durable, lost, found, restore, restore-failed,
-	// node-down, node-up, sick, well, store-down, store-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, blow-up, keep.
+	// node-down, node-up, sick, well, store-down, store-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, requeue, blow-up, keep.
 	Kind          string     `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Id            uint64     `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
 	Step          int64      `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`

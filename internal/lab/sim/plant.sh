@@ -111,5 +111,6 @@ plant released-ahead-of-log control/coordinator/handover/lobby.go 's/if h.cat.St
 plant ceded-mid-save control/coordinator/handover/cede.go 's/return running || saving || /return running || /'
 plant run-after-cession control/coordinator/runs/succession.go 's/if ru.cat.Cession != nil {/if false {/' TestNoRunBeginsInAnEpochThatHasHandedOver
 plant nodes-confirm-beside-donors control/catalog/handover.go 's/ && stored.Handover == nil//' TestEchoesConfirmNothingWhileDonorsMayTakeTheJobBack
+plant halt-after-last-look control/coordinator/commands/halt.go 's/if d.requeuer != "" {/if false {/' TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes
 plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//' TestASuccessorClaimsOnlyOnceTheOldVotersAreDead
 exit $missed

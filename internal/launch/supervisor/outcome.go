@@ -44,7 +44,7 @@ func (s *supervisor) settle() {
 		return
 	}
 	s.result.Launches, s.result.began = s.launches, facts.Newest(s.first).GetId()
-	s.result.earlierHalt = s.stop.earlierHalt
+	s.result.earlierHalt, s.result.earlierHalts = s.stop.earlierHalt, s.stop.earlierHalts
 	s.giveBack()
 	// An allocation too short to get anywhere would be requeued for ever.
 	if s.result.Requeue && !s.result.Starved && !s.stop.cutShort && s.Status != nil && (s.launches == 0 || facts.Newest(s.Status).GetId() <= s.result.began) {

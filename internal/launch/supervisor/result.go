@@ -22,25 +22,26 @@ const (
 
 // Result is the end of a job.
 type Result struct {
-	Outcome     Outcome
-	Reason      string
-	Launches    int
-	Durable     *pb.CheckpointInfo // the newest checkpoint; nil if the job has none
-	Requeue     bool               // another allocation would help, and nobody asked for a stop
-	Halted      bool               // by the user
-	Starved     bool               // it ran out of nodes
-	Ousted      bool               // another supervisor has the job now
-	Elsewhere   bool               // another allocation's nodes have its checkpoints, so this one has nothing to drain
-	Heir        string             // the allocation that has taken it over
-	Left        *pb.Left           // a checkpoint newer than Durable, which stays on the nodes' disks
-	Undecided   bool               // it has finished, if its last checkpoint is saved during the drain
-	earlierHalt *int64             // as in stopper
-	forHeir     bool               // it stopped only for a hand-over
-	last        *pb.Outcome        // of the job's last checkpoint call, if that was saved
-	lastKept    bool               // that checkpoint is durable, though the job was taken back from it
-	missed      []int64            // the steps of pins that were skipped
-	barren      string             // the part of Reason that says why it is not requeued
-	began       uint64             // the newest checkpoint at the first launch
+	Outcome      Outcome
+	Reason       string
+	Launches     int
+	Durable      *pb.CheckpointInfo // the newest checkpoint; nil if the job has none
+	Requeue      bool               // another allocation would help, and nobody asked for a stop
+	Halted       bool               // by the user
+	Starved      bool               // it ran out of nodes
+	Ousted       bool               // another supervisor has the job now
+	Elsewhere    bool               // another allocation's nodes have its checkpoints, so this one has nothing to drain
+	Heir         string             // the allocation that has taken it over
+	Left         *pb.Left           // a checkpoint newer than Durable, which stays on the nodes' disks
+	Undecided    bool               // it has finished, if its last checkpoint is saved during the drain
+	earlierHalt  *int64             // as in stopper
+	earlierHalts *uint64            // likewise
+	forHeir      bool               // it stopped only for a hand-over
+	last         *pb.Outcome        // of the job's last checkpoint call, if that was saved
+	lastKept     bool               // that checkpoint is durable, though the job was taken back from it
+	missed       []int64            // the steps of pins that were skipped
+	barren       string             // the part of Reason that says why it is not requeued
+	began        uint64             // the newest checkpoint at the first launch
 }
 
 // String is a line for the job's log.
@@ -75,9 +76,12 @@ func (r *Result) CreditLastSave() {
 	}
 }
 
-// HeedHalt calls off the requeue of a job that the user has halted, even while it was stopping for another reason. It takes a status's HaltUnixMs.
-func (r *Result) HeedHalt(halt int64) {
-	if r.Requeue && halt != 0 && r.earlierHalt != nil && halt != *r.earlierHalt {
+// HeedHalt calls off the requeue of a job that the user has halted, even while it was stopping for another reason.
+// It takes a status's HaltUnixMs, which ends with the epoch, and its Halts, which the store may have missed.
+func (r *Result) HeedHalt(unixMs int64, count uint64) {
+	newer := unixMs != 0 && r.earlierHalt != nil && unixMs != *r.earlierHalt
+	more := r.earlierHalts != nil && count > *r.earlierHalts
+	if r.Requeue && (newer || more) {
 		r.Requeue, r.Halted, r.Reason = false, true, r.Reason+", and then "+haltReason
 	}
 }

@@ -56,6 +56,7 @@ type Desk struct {
 	supervised      time.Time // when a `kedge run` last asked for the status
 	haltUnixMs      int64
 	heardHaltUnixMs int64
+	requeuer        string // the `kedge run` that has had its last look for a halt, until another comes
 }
 
 // New returns the Desk of a new leader.
@@ -69,6 +70,7 @@ func New(
 	}
 	for _, e := range d.cat.Events {
 		d.heedHalt(e)
+		d.heedRequeue(e)
 	}
 	return d
 }
@@ -144,7 +146,7 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 		return nil // a status would show them as down
 	case verb == pb.Command_STATUS:
 		if r.command.Supervising {
-			d.supervised = d.term.Now()
+			d.hearLauncher(r.command.Launcher)
 		}
 		return &pb.Answer{Status: d.fullStatus(r.command.Brief)}
 	case verb == pb.Command_GIVE_UP:
@@ -163,7 +165,7 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 		return nil
 	case !d.cat.Active && d.term.Since(d.term.Started()) > d.term.RestoreWait():
 		return failure(errcode.New(errcode.Unreachable, "the cluster cannot serve yet: %s", d.fleet.Blocker()))
-	case !d.cat.Recalled, d.fleet.Behind(), !d.fleet.Gathered() && verb != pb.Command_STAGE && verb != pb.Command_HALT:
+	case !d.cat.Recalled, d.fleet.Behind(), !d.fleet.Gathered() && needsAllNodes(verb):
 		return nil
 	case r.poll == nil && (d.runs.AwaitsJudgement(r.command.RunId) || verb == pb.Command_ROLLBACK && d.attempts.SavingPin(r.asked)):
 		return nil
@@ -183,6 +185,10 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 		return nil
 	}
 	return r.poll()
+}
+
+func needsAllNodes(verb pb.Command_Verb) bool {
+	return verb != pb.Command_STAGE && verb != pb.Command_HALT && verb != pb.Command_REQUEUE
 }
 
 func failure(err error) *pb.Answer {
@@ -219,6 +225,8 @@ func (d *Desk) start(r *request) (poll, error) {
 		return d.verify(r)
 	case pb.Command_HALT:
 		return d.halt(command.Supervising)
+	case pb.Command_REQUEUE:
+		return d.requeue(command.From), nil
 	case pb.Command_STAGE:
 		return answer(&pb.Answer{}), d.restores.ReadAhead(command)
 	case pb.Command_HAND_OVER:
@@ -285,42 +293,6 @@ func (d *Desk) change(command *pb.Command) (poll, error) {
 		return d.onceRolledBack(change.ID), nil
 	}
 	return d.onceStored(change.ID), nil
-}
-
-// supervisedFor is how long after its last question a `kedge run` counts as there.
-const supervisedFor = 10 * time.Second
-
-// halt notes the time, so that a `kedge run` can tell a user's command from its own.
-func (d *Desk) halt(supervising bool) (poll, error) {
-	event := &pb.Event{Kind: "halt"}
-	switch {
-	case d.cat.Running() != nil && d.runs.ConnectedRanks() > 0:
-		event.Detail = "run " + d.cat.Run.Id + " is advised to stop"
-		d.term.Log(&pb.Entry{Op: &pb.Entry_Halt{Halt: true}})
-	case d.term.Since(d.supervised) < supervisedFor: // as between the runs of its script
-	case d.cat.HasDonors(): // the `kedge run` that has just got the job has yet to ask
-	case d.term.Config().Hello.GetTethered() && !supervising: // its `kedge run` may have died in silence, and then only a halt ends the agents
-	default:
-		return nil, errcode.New(errcode.Invalid, "no run is going on; `kedge drain --wait` makes the newest checkpoint durable")
-	}
-	if !supervising {
-		event.Cause = catalog.ByUser
-	}
-	d.term.Event(event)
-	if d.heedHalt(event); supervising {
-		return answer(&pb.Answer{}), nil
-	}
-	return d.onceStoredOr(&pb.Answer{}), nil // a job can be halted while its store is down
-}
-
-// heedHalt takes a user's halt from the log, so that the next leader knows of it too.
-func (d *Desk) heedHalt(e *pb.Event) {
-	if catalog.IsUsersHalt(e) {
-		if d.haltUnixMs = e.UnixMs; e.Detail != "" {
-			d.heardHaltUnixMs = e.UnixMs
-		}
-		d.handover.NoteHalt()
-	}
 }
 
 // listOnceLookedAt answers with the checkpoints, when the files of those that are durable so far have been looked for.
