@@ -20,7 +20,6 @@ import (
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/ops/console"
 	"halyard.example/kedge/internal/run"
-	"halyard.example/kedge/internal/run/rehearse"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -56,7 +55,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 		Example: `  kedge run --store checkpoints -- ./model
   kedge run --spares 2 --agent "--dir /local/kedge" -- srun ./model
   kedge run --spares 1 --hostfile hosts --shell ssh --agent "--dir /local/kedge --topology racks.txt" -- mpirun -n 64 ./model
-  kedge run --spares 1 --watch 'restart.{step}' --output 'log={step} ' -- ./model.sh
+  kedge run --spares 1 --watch 'restart.{step}' --start-from 0 --output 'log={step} ' -- ./model.sh
   kedge run --dir /tmp/cluster --spares 1 -- kedge ocean --steps 2000`,
 		// This runs before the settings fill in the other flags.
 		Args: func(cmd *cobra.Command, _ []string) error {
@@ -145,7 +144,7 @@ func (o *runOptions) run(ctx context.Context, command []string) error {
 }
 
 func (o *runOptions) parse() (err error) {
-	o.Rehearsal = os.Getenv(rehearse.StoreEnv) != ""
+	o.Rehearsal = os.Getenv(run.RehearsalStoreEnv) != ""
 	var file []byte
 	if o.hostfile != "" {
 		if file, err = vfs.ReadText(o.hostfile, vfs.MaxSettings); err != nil {

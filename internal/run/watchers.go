@@ -15,6 +15,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
@@ -88,10 +89,10 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 		return failed(err)
 	}
 	defer files.Close()
-	lookouts := s.postLookouts(ctx, p, env)
+	lookouts, ended := s.postLookouts(ctx, p, env), ctx.Done()
 	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.Run, Store: s.Store, Files: files, Ranks: len(p.ByRank()),
-		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.slurm.Turn(), LostNodes: lostNodes,
-		Saving: func(step int64, written time.Time) { s.lastSet.Store(&watchedSet{step, written}) },
+		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.turn(), LostNodes: lostNodes,
+		Saving: func(step int64, written time.Time) error { return s.noteSaving(ended, watchedSet{step, written}) },
 		Say:    func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
 	if err != nil {
 		return failed(err)
@@ -111,10 +112,10 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 	defer program.End()
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
-	finished := make(chan []uint64, 1)
+	finished := make(chan struct{})
 	go func() {
 		if <-program.Exited(); program.Exit().Failure == "" {
-			finished <- program.SizeLimits()
+			close(finished)
 		} else {
 			abandon()
 		}
@@ -127,6 +128,32 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 		return *e
 	}
 	return failed(err)
+}
+
+// FirstSaveCueEnv names a file that a rehearsal waits for. It then kills a node, before the watched job has saved anything.
+const FirstSaveCueEnv = "KEDGE_REHEARSAL_FIRST_SAVE_CUE"
+
+// RehearsalStoreEnv tells the commands in a rehearsal which store is theirs.
+const RehearsalStoreEnv = "KEDGE_REHEARSAL_STORE"
+
+// turn counts the runs on a rehearsal's store as one, since the user changes no file between them.
+func (s *site) turn() firststart.Turn {
+	turn := s.slurm.Turn()
+	turn.Launcher = os.Getenv(RehearsalStoreEnv)
+	return turn
+}
+
+// noteSaving comes just before a set is committed.
+func (s *site) noteSaving(ended <-chan struct{}, set watchedSet) error {
+	if cue := os.Getenv(FirstSaveCueEnv); cue != "" {
+		if err := os.WriteFile(cue, nil, 0o600); err != nil {
+			return err
+		}
+		<-ended
+		return context.Canceled
+	}
+	s.lastSet.Store(&set)
+	return nil
 }
 
 func (s *site) startWatchers(w *watchers, p supervisor.Plan, env []string) error {

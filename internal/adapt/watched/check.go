@@ -37,8 +37,10 @@ func (w *watcher) inspectedByRank() map[string][]string {
 
 // check runs --check, or else the built-in check of the files' format, if there is one.
 func (w *watcher) check(ctx context.Context) (report, error) {
-	checker, ranks := w.Checker, slices.Collect(maps.Values(w.inspectedByRank()))
-	if checker == "" && len(ranks) > 0 {
+	checker, ranks := "", slices.Collect(maps.Values(w.inspectedByRank()))
+	if w.readsFiles() {
+		checker = w.Checker
+	} else if len(ranks) > 0 {
 		checker = formats.Suggest(ranks[0])
 	}
 	if checker == "" {

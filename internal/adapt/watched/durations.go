@@ -12,8 +12,6 @@ const (
 	settleFor = 50 * time.Millisecond
 	// renameWait is how long one node may see a renamed file before the writer's node has heard of the rename.
 	renameWait = 2 * time.Second
-	// lateJoin is how old a new directory is when a watcher that has stood still hears of it. A busy one hears sooner.
-	lateJoin = 300 * time.Millisecond
 	// maxStall can be long, since a watcher that waits for its agent holds up no rank.
 	maxStall = time.Minute
 	// patience is how long a job may write sets that can never be saved.

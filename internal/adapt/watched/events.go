@@ -27,23 +27,12 @@ func (e events) control(do func(fd int)) {
 	}
 }
 
-func (e events) watch(path string, mask uint32) error {
-	_, err := e.add(path, mask)
-	return err
-}
-
-// add is watch, and returns the number that the path's events have.
-func (e events) add(path string, mask uint32) (_ int32, err error) {
-	var watch int
-	e.control(func(fd int) { watch, err = unix.InotifyAddWatch(fd, path, mask) })
+func (e events) watch(path string, mask uint32) (err error) {
+	e.control(func(fd int) { _, err = unix.InotifyAddWatch(fd, path, mask) })
 	if err != nil {
-		return 0, fmt.Errorf("watch %s: %w; see fs.inotify.max_user_watches", path, err)
+		return fmt.Errorf("watch %s: %w; see fs.inotify.max_user_watches", path, err)
 	}
-	return int32(watch), nil
-}
-
-func (e events) remove(watch int32) {
-	e.control(func(fd int) { _, _ = unix.InotifyRmWatch(fd, uint32(watch)) }) // it may have gone with its path
+	return nil
 }
 
 // await returns true once there is an event, and false once the queue is closed.
@@ -57,17 +46,13 @@ func (e events) await() bool {
 
 // drain visits all events so far.
 func (e events) drain(visit func(mask uint32, name string)) {
-	e.drainByWatch(func(_ int32, mask uint32, name string) { visit(mask, name) })
-}
-
-func (e events) drainByWatch(visit func(watch int32, mask uint32, name string)) {
 	var buffer [4096]byte
 	for n := 1; n > 0; {
 		n = 0
 		e.control(func(fd int) { n, _ = unix.Read(fd, buffer[:]) }) // it fails when the queue is empty
 		for rest := buffer[:max(n, 0)]; len(rest) > 0; {
 			mask, length := binary.NativeEndian.Uint32(rest[4:]), binary.NativeEndian.Uint32(rest[12:])
-			visit(int32(binary.NativeEndian.Uint32(rest)), mask, string(bytes.TrimRight(rest[unix.SizeofInotifyEvent:][:length], "\x00")))
+			visit(mask, string(bytes.TrimRight(rest[unix.SizeofInotifyEvent:][:length], "\x00")))
 			rest = rest[unix.SizeofInotifyEvent+length:]
 		}
 	}

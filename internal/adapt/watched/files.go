@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/rights"
 )
 
 // parallel bounds the files that a node copies at once.
@@ -39,6 +41,14 @@ func bornNs(path string) int64 {
 	}
 	made := cmp.Or(stat.Btime, stat.Mtime)
 	return time.Unix(made.Sec, int64(made.Nsec)).UnixNano()
+}
+
+// clockAt returns the time beside a sign, since a file server has a clock of its own.
+func clockAt(sign string) (nowNs int64, err error) {
+	path := sign + ".clock"
+	defer os.Remove(path) // the next launch clears what is left
+	err = os.WriteFile(path, nil, rights.PrivateFile)
+	return stampOf(path).ModifiedNs, err
 }
 
 func exists(path string) bool { return stampOf(path) != stamp{} }

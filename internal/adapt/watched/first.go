@@ -70,7 +70,7 @@ func (w *watcher) takeStock(shared []string) (r report, err error) {
 		} else if before == nil {
 			continue
 		}
-		if nowNs, unwritten := probe(w.sign(dir), 0); unwritten == nil {
+		if nowNs, unwritten := clockAt(w.sign(dir)); unwritten == nil {
 			w.Turn = w.Turn.ByClockAt(time.Unix(0, nowNs))
 		}
 		now, versions, err := w.describeFirst(dir)
@@ -83,16 +83,14 @@ func (w *watcher) takeStock(shared []string) (r report, err error) {
 	return r, nil
 }
 
-// changes leaves out those that --start-from has settled.
+// changes leaves out those that a label in --start-from has settled.
 func (w *watcher) changes(before, now *firstNote, versions map[string]int64) firststart.Changes {
 	keyOf := func(path string) string { n, _ := w.matcher.parse(path); return n.key }
 	before.Partial = !slices.Equal(sorted(before.Restart), sorted(now.Restart))
 	c := before.Compare(versions, w.Turn, keyOf)
-	if w.StartFrom != "" && w.matcher.naming != byRename && before.Launcher != w.Turn.Launcher {
+	if w.StartFrom != noInput && w.matcher.naming != byRename && before.Launcher != w.Turn.Launcher {
 		c.Unknown = nil
-		if w.StartFrom != noInput {
-			c.Written = where(c.Written, func(path string) bool { return keyOf(path) > w.matcher.naming.key(w.StartFrom) })
-		}
+		c.Written = where(c.Written, func(path string) bool { return keyOf(path) > w.matcher.naming.key(w.StartFrom) })
 	}
 	return c
 }
@@ -145,6 +143,9 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 		return false
 	})
 	switch bare := !slices.ContainsFunc(slices.Collect(maps.Values(versions)), func(v int64) bool { return v != 0 }); {
+	case len(c.Unknown) > 0 && w.matcher.naming != byRename:
+		return nil, errStart("a launch that did not finish may have written %s; if it is your input, name its set with --start-from, "+
+			"or else move it away", c.Unknown[0])
 	case len(c.Unknown) > 0:
 		return nil, refuse("the job has no checkpoint, and a launch that did not finish may have written %s", c.Unknown[0])
 	case len(c.Overwritten) > 0 && w.matcher.naming == byRename:
@@ -152,7 +153,8 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 	case len(c.Gone) > 0 && len(stale) > 0 && bare:
 		return nil, refuse("the job has no checkpoint, and %s, which it started from, is gone", c.Gone[0])
 	}
-	if !slices.Equal(before.Output, now.Output) || w.StartFrom != noInput && w.StartFrom != "" && (w.StartFrom != before.StartFrom || w.brought != "") {
+	hasNewInput := w.StartFrom != before.StartFrom || w.brought != ""
+	if cutByRecords := w.StartFrom != noInput && hasNewInput; cutByRecords || !slices.Equal(before.Output, now.Output) {
 		return stale, nil
 	}
 	for output, m := range now.Marks {

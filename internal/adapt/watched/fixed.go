@@ -75,10 +75,7 @@ func (s *Session) saveVersion(ctx context.Context, ended bool) error {
 	for _, r := range reports {
 		most, all = max(most, r.Version.Renames), all+r.Version.Renames
 	}
-	last := f.candidate
-	if f.candidate, err = s.present(reports); f.candidate != last {
-		clear(s.stumps.cramped)
-	}
+	f.candidate, err = s.present(reports)
 	if ended && f.candidate == (stamp{}) && all > f.total {
 		return errcode.New(errcode.Unsafe, "the program exited with 0, but its last %s was removed before it could be saved; have the job leave that file, and copy it instead", s.fixedName())
 	} else if err != nil || f.candidate == f.saved || f.candidate == (stamp{}) {
@@ -110,7 +107,7 @@ func (s *Session) saveVersion(ctx context.Context, ended bool) error {
 	return err
 }
 
-// judgeVersion does not trust the rename, since a program may miss a failed write. Only a first version of an unknown format has nothing to be judged by.
+// judgeVersion does not trust the rename, since a program may miss a failed write. A known format needs no --check.
 func (s *Session) judgeVersion(ctx context.Context, c set, files [][]slice) (objection, error) {
 	if all := slices.Concat(files...); len(all) != 1 || all[0].stamp() != s.fixed.candidate {
 		return changedMeanwhile, nil
@@ -119,13 +116,13 @@ func (s *Session) judgeVersion(ctx context.Context, c set, files [][]slice) (obj
 	if against := s.judgeValues(c, s.shapeOf(c.key, files), s.whole); against.why != "" {
 		return against, nil
 	}
-	reports, err := s.askAll(ctx, check)
-	if err != nil || slices.ContainsFunc(reports, func(r report) bool { return r.Checker != "" }) {
-		return s.objections(reports), err
-	} else if s.whole == nil {
-		return s.stumps.cramped[c.key], nil
+	if s.size() == 0 {
+		reports, err := s.askAll(ctx, check)
+		if err != nil || slices.ContainsFunc(reports, func(r report) bool { return r.Checker != "" }) {
+			return s.objections(reports), err
+		}
 	}
-	return s.judgeBySizes(ctx, fmt.Sprint(c.step), s.shapeOf(c.key, files), s.whole, "the last whole set")
+	return s.judgeBySizes(ctx, fmt.Sprint(c.step), s.shapeOf(c.key, files))
 }
 
 // renames hears of the files that this node's processes rename to a path.

@@ -11,9 +11,9 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 )
 
-// Follow saves the sets that the program finishes. Once it has exited with success, finished
-// gives the limits on the size of files that its processes ended with. Follow then saves the last one and returns.
-func (s *Session) Follow(ctx context.Context, finished <-chan []uint64) error {
+// Follow saves the sets that the program finishes. Close finished once it has exited with success.
+// Follow then saves the last one and returns.
+func (s *Session) Follow(ctx context.Context, finished <-chan struct{}) error {
 	var soon, retry <-chan time.Time
 	for stirred := time.Now(); ; {
 		if s.stirred && soon == nil {
@@ -22,8 +22,7 @@ func (s *Session) Follow(ctx context.Context, finished <-chan []uint64) error {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case limits := <-finished:
-			s.stumps.limits.add(limits...)
+		case <-finished:
 			return s.finish(ctx)
 		case <-s.strays.due:
 			s.sayStrays()
@@ -83,51 +82,48 @@ func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 		present[c.key] = s.lacks(c) == ""
 		s.ledger.meet(c, present[c.key])
 	}
-	if h := s.held; h != nil {
-		for _, c := range sets {
-			for p := range c.files {
-				if c.key > h.key && h.later[p] != nil {
-					h.later[p][c.key] = true
-				}
-			}
-		}
-		for _, later := range h.later {
-			if len(later) < 2 && !ended {
-				return nil
-			}
-		}
-		s.held = nil
-		if _, err := s.commit(ctx, h.set, h.own); err != nil {
-			return err
-		}
-		return s.saveNewest(ctx, ended)
-	}
 	finished := s.finished(sets, ended)
 	if err := s.measure(ctx, finished); err != nil {
 		return err
+	} else if err := s.settleHeld(ctx, finished); err != nil {
+		return err
 	}
-	for _, c := range finished {
-		if c.step = max(s.step, 0) + int64(len(s.ledger.setsBefore(c.key))) + 1; s.naming == byStep {
-			c.step, _ = strconv.ParseInt(c.label, 10, 64) // 18 digits always fit
-		}
-		against, err := s.save(ctx, c)
-		if err != nil {
-			return err
-		} else if against.why == "" {
-			break
-		} else if s.ledger.object(c.key, against); against.kind == outage {
-			break
-		}
+	// The newest set that is sure is saved at once, and a later one is then copied.
+	unsure := slices.DeleteFunc(slices.Clone(finished), s.isSure)
+	last, err := s.saveOneOf(ctx, slices.DeleteFunc(finished, func(c set) bool { return !s.isSure(c) }))
+	if err == nil && last.kind != outage {
+		_, err = s.saveOneOf(ctx, unsure)
+	}
+	if err != nil {
+		return err
 	}
 	s.ledger.noteRemoved(present)
 	s.notePartial(sets, ended)
 	return nil
 }
 
-// measure notes the shapes of finished sets, while nothing else says what a whole one is like.
+// saveOneOf tries finished sets, newest first, until one is saved or held. It returns the last objection.
+func (s *Session) saveOneOf(ctx context.Context, finished []set) (against objection, err error) {
+	for _, c := range finished {
+		if isPast := s.ledger.entries[c.key] == nil; isPast || s.held != nil {
+			break
+		}
+		if c.step = max(s.step, 0) + int64(len(s.ledger.setsBefore(c.key))) + 1; s.naming == byStep {
+			c.step, _ = strconv.ParseInt(c.label, 10, 64) // 18 digits always fit
+		}
+		if against, err = s.save(ctx, c); err != nil || against.why == "" {
+			break
+		} else if s.ledger.object(c.key, against); against.kind == outage {
+			break
+		}
+	}
+	return against, err
+}
+
+// measure notes the shapes of finished sets, until the job has a whole one. A check of their format does not notice a missing file.
 func (s *Session) measure(ctx context.Context, finished []set) error {
 	for _, c := range slices.Backward(finished) {
-		if e := s.ledger.entries[c.key]; e.shape == nil && s.whole == nil && (c.copied || s.Checker == "") {
+		if e := s.ledger.entries[c.key]; e.shape == nil && s.whole == nil && c.copied && s.readsFiles() {
 			files, against, err := s.inspect(ctx, c.key, nil)
 			if err != nil {
 				return err
@@ -154,12 +150,17 @@ func (s *Session) notePartial(sets []set, ended bool) {
 	}
 }
 
-// save copies a finished set between two inspections, and commits it if it is whole and nothing has touched it meanwhile.
+func (s *Session) admit() error {
+	if s.Admit == nil {
+		return nil
+	}
+	return s.Admit(len(s.shared) < len(s.dirs()))
+}
+
+// save copies a finished set between two inspections. If it is whole and nothing has touched it meanwhile, it is committed or held.
 func (s *Session) save(ctx context.Context, c set) (objection, error) {
-	if s.Admit != nil {
-		if err := s.Admit(len(s.shared) < len(s.dirs())); err != nil {
-			return objection{}, err
-		}
+	if err := s.admit(); err != nil {
+		return objection{}, err
 	}
 	if err := s.askForReaders(ctx); err != nil {
 		return objection{}, err
@@ -172,10 +173,6 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 		return against, err
 	} else if c.step == 0 && len(s.output) > 0 && c.proof != exited {
 		return objection{why: "a script takes step 0 for the start, and would append that step's output again", kind: harmless}, nil
-	}
-	own := s.shapeOf(c.key, before)
-	if err := s.input.checkRemade(ctx, s, own); err != nil {
-		return against, err
 	}
 	lengths, against, err := s.lengths(ctx, c, writtenNs(before))
 	if err != nil || against.why != "" {
@@ -196,21 +193,11 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 		_, err := s.askAll(ctx, discard)
 		return against, err
 	}
-	if s.Done != "" || s.Checker != "" || s.naming == byRename || s.ended {
-		return s.commit(ctx, c, own)
+	if s.isSure(c) {
+		return s.commit(ctx, c, s.shapeOf(c.key, before))
 	}
-	s.held, s.stirred = &heldSet{c, own, map[part]map[string]bool{}}, true
-	for p := range c.files {
-		s.held.later[p] = map[string]bool{}
-	}
+	s.holdBack(c, before)
 	return objection{}, nil
-}
-
-// heldSet has been copied. A death closes files too, so it is committed only once each part has begun two later sets.
-type heldSet struct {
-	set
-	own   shape
-	later map[part]map[string]bool
 }
 
 func writtenNs(files [][]slice) (newest int64) {
@@ -235,7 +222,9 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 		}
 	}
 	if e := s.ledger.entries[c.key]; s.Saving != nil && e != nil && e.isSet {
-		s.Saving(c.step, e.written)
+		if err := s.Saving(c.step, e.written); err != nil {
+			return objection{}, err
+		}
 	}
 	committed, err := s.ask(ctx, func(int) order { return o })
 	if against := s.objections(committed); err != nil || against.why != "" {
@@ -252,11 +241,6 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if s.step, s.whole, s.prunable = c.step, own, nil; c.own {
 		s.prunable = []string{c.label}
 	}
-	if in := s.input; in != nil && in.Read != "" {
-		in.doubtedSet = doubtedSet{}
-		_ = recordInput(ctx, s.Files, in) // or a start after a reset may be refused
-	}
-	s.input = nil
 	s.ledger.saved(c.key)
 	_, err = s.ask(ctx, func(int) order { return order{Verb: release, Key: c.key, Superseded: o.Superseded} })
 	return objection{}, err
@@ -273,11 +257,11 @@ func (s *Session) lookElsewhere(ctx context.Context) error {
 func (s *Session) inspect(ctx context.Context, key string, lengths []map[string]int64) (files [][]slice, against objection, err error) {
 	reports, err := s.ask(ctx, func(i int) order {
 		if lengths == nil {
-			return order{Verb: inspect, Key: key, Ended: s.ended}
+			return order{Verb: inspect, Key: key}
 		}
-		return order{Verb: reinspect, Key: key, Ended: s.ended, Lengths: lengths[i]}
+		return order{Verb: reinspect, Key: key, Lengths: lengths[i]}
 	})
-	return filesIn(reports), cmp.Or(s.objections(reports), s.stumps.judge(s.matcher, key, reports)), err
+	return filesIn(reports), s.objections(reports), err
 }
 
 func filesIn(reports []report) (files [][]slice) {

@@ -3,6 +3,7 @@ package watched
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"halyard.example/kedge/internal/adapt/formats"
@@ -14,7 +15,7 @@ type Patterns struct {
 	Restart []string // --watch: the parts of a set
 	Output  []string // --output: appended files, each as FILE=MARK
 	Flushed bool     // --output-flushed: the program flushes them before each set
-	Checker string   // --check: a built-in check's name, or a command
+	Checker string   // --check: a set's size in bytes, a format's name, or a command
 	Done    string   // --done: a file that says that a set is finished
 	Prune   bool     // --prune: delete the sets that a checkpoint has superseded
 
@@ -35,9 +36,20 @@ func (p Patterns) Check() error {
 	return err
 }
 
+// size returns the bytes of a whole set if --check gives those, and else 0.
+func (p Patterns) size() int64 {
+	if bytes, err := strconv.ParseUint(p.Checker, 10, 63); err == nil {
+		return int64(bytes)
+	}
+	return 0
+}
+
+// readsFiles reports whether --check looks into a set, and so can tell an unfinished one that has its full size.
+func (p Patterns) readsFiles() bool { return p.Checker != "" && p.size() == 0 }
+
 // hasCommand reports whether --check is the user's own, which then answers for missing files and values too.
 func (p Patterns) hasCommand() bool {
-	return p.Checker != "" && !slices.Contains(formats.Names(), p.Checker)
+	return p.readsFiles() && !slices.Contains(formats.Names(), p.Checker)
 }
 
 // OutputFiles returns the patterns of --output without their marks.
@@ -63,7 +75,8 @@ func (p Patterns) compile() (m matcher, err error) {
 	case len(p.Restart) == 0 && (p.Prune || p.Checker+p.Done+p.StartFrom != ""):
 		return m, errcode.New(errcode.Invalid, "--check, --done, --prune and --start-from go with --watch")
 	case p.hasCommand() && !usesArguments.MatchString(p.Checker):
-		return m, errcode.New(errcode.Invalid, `--check %q would not see the set's files; write '%[1]s "$@"', or one of %s`, p.Checker, strings.Join(formats.Names(), ", "))
+		return m, errcode.New(errcode.Invalid, `--check %q would not see the set's files; write '%[1]s "$@"', a set's size in bytes, or one of %s`,
+			p.Checker, strings.Join(formats.Names(), ", "))
 	case p.Flushed && len(p.Output) == 0:
 		return m, errcode.New(errcode.Invalid, "--output-flushed goes with --output")
 	case len(p.Restart) == 0:
@@ -81,7 +94,7 @@ func (p Patterns) compile() (m matcher, err error) {
 	} else if err := m.checkLabelled(); err != nil {
 		return m, err
 	} else if p.StartFrom != "" && p.StartFrom != noInput && !regexp.MustCompile("^"+expressions[string(m.naming)]+"$").MatchString(p.StartFrom) {
-		return m, errcode.New(errcode.Invalid, "--start-from %q is no %s; %s", p.StartFrom, m.naming, startAdvice)
+		return m, errcode.New(errcode.Invalid, "--start-from %q is no %s; give the label of the starting set, or %s", p.StartFrom, m.naming, noInput)
 	}
 	if p.Done != "" {
 		done, err := compilePattern(p.Done)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -26,16 +25,6 @@ type input struct {
 	Floor    string   `json:"floor,omitempty"` // that label, or else the highest of an input that is no set
 	Files    int      `json:"files,omitempty"` // with the floor's label
 	Launcher string   `json:"launcher"`        // the `kedge run` that last started from it
-	Aside    bool     `json:"aside,omitempty"` // it came during a launch, so each later one takes it back from a kedge-aside directory
-	doubtedSet
-}
-
-// doubtedSet came during a launch, and the program read it. Its script may have brought that as input.
-type doubtedSet struct {
-	Read      string `json:"read,omitempty"`       // its label
-	WrittenNs int64  `json:"written_ns,omitempty"` // of its newest file, if each was read after it was last written
-	Old       bool   `json:"old,omitempty"`        // it was written before that launch
-	First     bool   `json:"first,omitempty"`      // that launch had no lower label
 }
 
 func (in input) String() string {
@@ -45,7 +34,7 @@ func (in input) String() string {
 	return fmt.Sprintf("the set %s (%s)", in.Floor, english.Plural(in.Files, "file", ""))
 }
 
-// recordedInput returns nil if the job has not started with these patterns.
+// recordedInput returns nil if the job is not known to have started with these patterns.
 func recordedInput(ctx context.Context, files store.Store, p Patterns) (in *input, err error) {
 	if files == nil {
 		return in, nil
@@ -59,9 +48,7 @@ func recordedInput(ctx context.Context, files store.Store, p Patterns) (in *inpu
 		return nil, fmt.Errorf("read what the job first started from: %w", err)
 	}
 	var found input
-	if err := json.Unmarshal(text, &found); err != nil && p.StartFrom == "" {
-		return nil, errcode.New(errcode.Unsafe, "the job has no checkpoint, and the store's file %q is damaged; %s", inputKey, startAdvice)
-	} else if slices.Equal(found.Restart, sorted(p.Restart)) {
+	if json.Unmarshal(text, &found) == nil && slices.Equal(found.Restart, sorted(p.Restart)) {
 		in = &found
 	}
 	return in, nil

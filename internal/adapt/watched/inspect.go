@@ -20,8 +20,8 @@ type inspection struct {
 	dirs  []string
 }
 
-// inspect lists a set anew, since only now are its names and sizes final. With ended, the program has exited with 0.
-func (w *watcher) inspect(key string, ended bool) (r report, err error) {
+// inspect lists a set anew, since only now are its names and sizes final.
+func (w *watcher) inspect(key string) (r report, err error) {
 	if w.matcher.naming == byRename {
 		key = ""
 	}
@@ -29,10 +29,7 @@ func (w *watcher) inspect(key string, ended bool) (r report, err error) {
 		n, _ := w.matcher.parse(path)
 		return n.whole && !n.marker && n.key == key
 	}
-	processes := w.processes()
-	all := openForWriting(processes, w.leadingDirs(), w.matcher.isRestart)
-	open, doubt := where(all, inSet), ""
-	if len(open) > 0 {
+	if open := openForWriting(w.processes(), w.leadingDirs(), inSet); len(open) > 0 {
 		return report{Against: slices.Min(open) + " is still open"}, nil
 	} else if err := w.lister.list(); err != nil {
 		return r, err
@@ -43,14 +40,8 @@ func (w *watcher) inspect(key string, ended bool) (r report, err error) {
 	if w.inspected = (inspection{key, r.Files, w.lister.sets[key].dirs}); len(r.Files) > 0 && !r.Files[0].Marker {
 		w.lister.sequence.closed(key, r.Files[0].Path)
 	}
-	if doubt != "" && !ended && w.Done == "" { // only now, since a name that is used again puts its set in doubt too
-		return report{Against: doubt}, nil
-	} else if early := w.lister.sequence.arrived(true); early != "" {
+	if early := w.lister.sequence.arrived(true); early != "" {
 		return report{Against: early + " has appeared with a new time, so the job may have started over"}, nil
-	}
-	w.sizeLimits.note(processes)
-	if r.SizeLimits = w.sizeLimits; len(w.first) > 0 {
-		r.Full = where(w.lister.own, func(dir string) bool { return isFull(w.sign(dir)) })
 	}
 	return r, err
 }

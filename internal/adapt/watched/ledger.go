@@ -48,9 +48,10 @@ type ledger struct {
 
 type entry struct {
 	label   string
-	isSet   bool      // it has had every pattern and rank
-	written time.Time // since when
-	own     bool      // the launch wrote it, and did not just bring it in
+	isSet   bool         // it has had every pattern and rank
+	written time.Time    // since when
+	own     bool         // the launch wrote it, and did not just bring it in
+	files   map[part]int // the most that it has had
 	shape   shape
 	against objection
 }
@@ -59,9 +60,12 @@ func (l *ledger) keys() []string { return slices.Sorted(maps.Keys(l.entries)) }
 
 func (l *ledger) meet(c set, isSet bool) {
 	if l.entries[c.key] == nil {
-		l.entries[c.key] = &entry{label: c.label}
+		l.entries[c.key] = &entry{label: c.label, files: map[part]int{}}
 	}
 	e := l.entries[c.key]
+	for p, count := range c.files {
+		e.files[p] = max(e.files[p], count)
+	}
 	if e.own = e.own || c.own; isSet && !e.isSet {
 		e.isSet, e.written, e.against = true, time.Now(), objection{}
 	}
@@ -86,19 +90,34 @@ func (l *ledger) setsBefore(key string) []string {
 	return where(l.sets(), func(other string) bool { return other < key })
 }
 
-func (l *ledger) isNewest(key string) bool { return slices.Max(l.sets()) == key }
-
-// largestBefore returns the key and shape with the most bytes among the earlier sets that were measured. With checked, sizes
-// say nothing, so it is that with the most files among those that no check has failed.
-func (l *ledger) largestBefore(key string, checked bool) (found string, largest shape) {
-	for _, earlier := range l.setsBefore(key) {
-		switch e := l.entries[earlier]; {
-		case e.shape == nil:
-		case checked && e.against.kind != short && e.shape.files() >= largest.files(), !checked && e.shape.bytes() >= largest.bytes():
-			found, largest = earlier, e.shape
+// begunAfter counts the labels after a key under which a part has begun so many files.
+func (l *ledger) begunAfter(key string, p part, files int) (labels int) {
+	for later, e := range l.entries {
+		if later > key && e.files[p] >= files {
+			labels++
 		}
 	}
-	return found, largest
+	return labels
+}
+
+// largestBefore returns the shape with the most files among the earlier sets that were measured, and that no check has failed.
+func (l *ledger) largestBefore(key string) (largest shape) {
+	for _, earlier := range l.setsBefore(key) {
+		if e := l.entries[earlier]; e.shape != nil && e.against.kind != short && e.shape.files() >= largest.files() {
+			largest = e.shape
+		}
+	}
+	return largest
+}
+
+// excuse takes a set that has been copied. Neither it nor an earlier one counts against the job any more.
+func (l *ledger) excuse(key string) {
+	for other, e := range l.entries {
+		if other <= key {
+			e.against = objection{why: "it waits for one more set", kind: harmless}
+		}
+	}
+	l.since = time.Time{}
 }
 
 // noteRemoved objects to the sets that are no longer there. The log names only the first.

@@ -38,7 +38,7 @@ func (s *Session) look(ctx context.Context) (sets []set, err error) {
 	s.behind = ""
 	for _, r := range reports {
 		s.behind, ranks = cmp.Or(s.behind, r.Behind), max(ranks, r.World.Size)
-		s.world.Several, s.readSet = s.world.Several || r.World.Several, cmp.Or(s.readSet, r.ReadSet)
+		s.world.Several = s.world.Several || r.World.Several
 		for key, found := range r.Sets {
 			c := byKey[key]
 			if c.files == nil {

@@ -1,6 +1,7 @@
 package watched
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,28 +39,43 @@ func TestNoLaunchStartsFromATornSet(t *testing.T) {
 // In this trial, the job's first two finished sets are each met when the program has purged the same one of their files.
 func TestAHalfPurgedSetIsNoFirstCheckpoint(t *testing.T) { require.Empty(t, newTrial(t, 949).run()) }
 
+// A rank's death closes its files, and the Session goes on for as long as the job's script does.
+func TestNoSetThatADeathHasClosedIsSaved(t *testing.T) {
+	for seed := range uint64(seeds) {
+		j := newTrial(t, seed)
+		j.overlap()
+		require.Empty(t, j.run(), "seed %d, %+v", seed, j.habits)
+	}
+}
+
+// sameSizes is a check that vouches for any set with a whole one's sizes, so that the set is not held back.
+var sameSizes = fmt.Sprintf(`test $(cat "$@" | wc -c) = $((%d * ($# == 2 ? 2 : %d)))`, pieceBytes, modelRanks)
+
 // Each case hides from the Session what one part of the rule goes by.
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 	for name, c := range map[string]struct {
 		flaw   string
 		weaken func(j *trial)
 	}{
-		"the later label": {"is torn", func(j *trial) {
+		"the later labels": {"is torn", func(j *trial) {
 			j.diesAtSave = true // or the next save would hide most torn ones
 			j.tamper = func(r *report) {
-				later := listed{Label: "999", Files: map[part]int{}}
+				files := map[part]int{}
 				for _, c := range r.Sets {
 					for p := range c.Files {
-						later.Files[p] = 9
+						files[p] = []int{2, 1, 1}[p.Pattern]
 					}
 				}
 				if r.Sets = maps.Clone(r.Sets); len(j.ranks) > 0 && len(r.Sets) > 0 {
-					r.Sets[byStep.key(later.Label)] = later
+					for _, later := range []string{"998", "999"} {
+						r.Sets[byStep.key(later)] = listed{Label: later, Files: files}
+					}
 				}
 			}
 		}},
-		"no open writer": {"is torn", func(j *trial) { j.processes = nil }},
-		"the same sizes": {"is torn", func(j *trial) { j.patterns.Checker = `true "$@"` }},
+		"no open writer":         {"is torn", func(j *trial) { j.processes, j.diesAtSave, j.patterns.Checker = nil, true, sameSizes }},
+		"the second later label": {"is torn", func(j *trial) { j.overlap(); j.patterns.Checker = sameSizes }},
+		"the same sizes":         {"is torn", func(j *trial) { j.patterns.Checker = `true "$@"` }},
 		"the later record": {"the log is", func(j *trial) {
 			j.tamper = func(r *report) {
 				for path, at := range r.Cuts {
@@ -90,6 +106,7 @@ type trial struct {
 	stored, pending [modelNodes]map[string][]byte
 	resumed         int
 	diesAtSave      bool
+	lingers         bool // the Session looks once more after the ranks have died
 }
 
 var errKilled = errors.New("killed")
@@ -102,10 +119,14 @@ func newTrial(t *testing.T, seed uint64) *trial {
 	t.Cleanup(func() { os.RemoveAll(root) })
 	t.Chdir(root)
 	j := &trial{program: &program{T: t, root: root, rand: r, habits: habits{coin(), coin(), coin(), coin(), coin(), coin(), coin(), coin(), coin()}},
-		patterns:  Patterns{Restart: []string{"own/r.{step}.{rank}.*", "shared/all.{step}"}, Output: []string{`shared/log.{rank}=STEP\n{step}`}, Prune: coin()},
+		patterns: Patterns{Restart: []string{"own/r.{step}.{rank}.*", "shared/all.{step}"}, Output: []string{`shared/log.{rank}=STEP\n{step}`}, Prune: coin(),
+			StartFrom: noInput, Checker: fmt.Sprint(3 * modelRanks * pieceBytes)},
 		processes: []string{"/proc/self"}, tamper: func(*report) {}}
 	if j.patterns.Flushed = !j.buffers && coin(); j.marks {
 		j.patterns.Done = "own/done.{step}.{rank}"
+	}
+	if j.hasInput {
+		j.patterns.StartFrom, j.patterns.Checker = "0", ""
 	}
 	if !j.logs {
 		j.patterns.Output, j.patterns.Flushed = nil, false
@@ -121,6 +142,12 @@ func newTrial(t *testing.T, seed uint64) *trial {
 		}
 	}
 	return j
+}
+
+// overlap has the program finish each set, which has its full size, only once it has begun the next.
+func (j *trial) overlap() {
+	j.lingers, j.closesLate, j.preallocates = true, true, true
+	j.marks, j.patterns.Done = false, ""
 }
 
 // run returns the first flaw in what a launch starts from.
@@ -168,7 +195,10 @@ func (j *trial) launch(run string, ordersLeft int) (from int, flaw string, err e
 		reports = make([]report, modelNodes)
 		for _, node := range j.rand.Perm(modelNodes) {
 			// No node hears that a set is saved unless all have committed it.
-			if ordersLeft--; ordersLeft <= 0 && orderFor(node).Verb != commit || j.diesAtSave && orderFor(node).Verb == release {
+			verb := orderFor(node).Verb
+			mayDie := verb != commit && (!j.lingers || verb == list)
+			ordersLeft--
+			if isDue := ordersLeft <= 0 && mayDie; isDue || j.diesAtSave && verb == release {
 				return nil, errKilled
 			}
 			// The program stands still for some whole saves, and races through others.
@@ -197,6 +227,10 @@ func (j *trial) launch(run string, ordersLeft int) (from int, flaw string, err e
 	}
 	if err == nil {
 		err = s.finish(ctx)
+	} else if errors.Is(err, errKilled) && j.lingers {
+		j.kill()
+		ordersLeft = math.MaxInt
+		err = cmp.Or(s.saveNewest(ctx, false), err)
 	}
 	return from, "", err
 }

@@ -49,6 +49,7 @@ type staging struct {
 	slices []slice
 	copies []string
 	sums   []uint64 // of the slices
+	dirs   []string // of the set, which the program may delete before the commit
 }
 
 // stage copies slices to where the agent takes them from. The program may be
@@ -67,7 +68,7 @@ func (w *watcher) stage(wanted []slice) (report, error) {
 	if err != nil {
 		return report{Against: err.Error()}, nil //nolint:nilerr // there may be room for a later set
 	}
-	w.staged.slices, w.staged.sums = wanted, make([]uint64, len(wanted))
+	w.staged = staging{slices: wanted, sums: make([]uint64, len(wanted)), dirs: w.inspected.dirs}
 	var copies errgroup.Group
 	copies.SetLimit(parallel)
 	for i, s := range wanted {
@@ -139,7 +140,7 @@ func (w *watcher) commit(o order) (report, error) {
 		}
 	}
 	saved := record{Version: recordVersion, Patterns: savedPatterns{w.Restart, w.OutputFiles()}, Step: o.Step, Label: o.Label,
-		Slices: w.staged.slices, Dirs: w.inspected.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: marked, Superseded: o.Superseded}
+		Slices: w.staged.slices, Dirs: w.staged.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: marked, Superseded: o.Superseded}
 	saved.Model.Read = o.Read
 	text, err := json.Marshal(saved)
 	if err == nil {

@@ -26,8 +26,9 @@ type Config struct {
 	NodeWait time.Duration // for an earlier launch to close the program's files
 	Nodes    []Node
 	Say      func(text string)
-	// Saving, if set, is told when the program wrote the set that is about to be saved, which may be an interval ago.
-	Saving func(step int64, written time.Time)
+	// Saving, if set, is told when the program wrote the set that is about to be saved, which may be two intervals ago.
+	// An error keeps it from being saved.
+	Saving func(step int64, written time.Time) error
 	// Admit, if set, may refuse each save. It is told whether some of the files are on the nodes' own storage.
 	Admit func(onNodes bool) error
 	// Elsewhere, if set, fails if the program has written its files on other nodes than these. It is told the directories that these share.
@@ -53,7 +54,6 @@ func NewLink(orders io.Writer, reports io.Reader) *Link { return &Link{sender{w:
 
 // Session directs the watchers of one launch. Call Restore, start the program, and call Follow.
 type Session struct {
-	held *heldSet
 	Config
 	matcher
 	// ask gives each node its order, and returns their answers.
@@ -69,13 +69,12 @@ type Session struct {
 	world           world       // as last reported
 	whole           shape       // of the newest checkpoint, or else of the starting set
 	prunable        []string    // the labels of that checkpoint, and of the sets before it that may be left
-	input           *input      // until the job has a checkpoint
-	readSet         string      // as in a report
-	stumps          stumps
+	held            *heldSet    // while one waits for its commit
 	ledger          ledger
 	fixed           fixed
 	bare            map[located]bareLines
 	toldPartial     bool
+	toldHeld        bool
 	behind, touched string           // as in a report
 	readersDue      <-chan time.Time // once a file was touched
 	strays          strays
@@ -97,10 +96,10 @@ func NewSession(ctx context.Context, c Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Turn.Launcher = firststart.LauncherOf(c.Run)
+	c.Turn.Launcher = cmp.Or(c.Turn.Launcher, firststart.LauncherOf(c.Run))
 	s := &Session{Config: c, matcher: m, step: -1, arrived: make(chan arrival, len(c.Nodes)), bare: map[located]bareLines{}, strays: strays{shapes: map[string]bool{}}}
 	ctx, s.deafen = context.WithCancel(ctx)
-	s.parting, s.stumps.cramped = make(chan report, 3*len(c.Nodes)), map[string]objection{}
+	s.parting = make(chan report, 3*len(c.Nodes))
 	s.ask, s.ledger = s.askByLinks, ledger{entries: map[string]*entry{}, say: c.Say}
 	links, numbers := map[*Link]bool{}, map[string]int{}
 	for i, node := range c.Nodes {
@@ -195,12 +194,8 @@ func (s *Session) Leave(told <-chan struct{}) {
 		}
 		return
 	}
-	answers := s.part(census, told)
-	if answers != nil {
+	if s.part(census, told) != nil {
 		s.part(leave, nil)
-	}
-	if err := s.input.recordRead(s, answers); err != nil {
-		s.Say(err.Error())
 	}
 }
 
@@ -212,7 +207,6 @@ func (s *Session) part(v verb, hurry <-chan struct{}) (answers []report) {
 	for len(answers) < len(s.Nodes) {
 		select {
 		case r := <-s.parting:
-			s.readSet = cmp.Or(s.readSet, r.ReadSet)
 			if answers = append(answers, r); r.Failed+r.Against != "" {
 				return nil
 			}
@@ -283,9 +277,6 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	observing, err := s.ask(ctx, func(i int) order { return order{Verb: observe, Key: floor, Paths: samples[i]} })
 	if err == nil {
 		s.fixed.saved, err = s.present(observing)
-	}
-	if saved.Step < 0 && s.fixed.saved != (stamp{}) {
-		s.sayStart("named " + s.fixedName())
 	}
 	return []string{runVariable + "=" + s.Run, fmt.Sprint("KEDGE_RESTORED_STEP=", step), "KEDGE_RESTORED_SET=" + label, storeVariable + "=" + s.Store}, err
 }

@@ -7,26 +7,32 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 
+	"halyard.example/kedge/internal/adapt/formats"
 	"halyard.example/kedge/internal/base/errcode"
 )
 
-// A job with no checkpoint starts from the highest set that is there, once what its earlier launches wrote has been moved aside.
-// That set is judged like any other, and every later launch must find it again, unless the user has brought or named another.
+// A job with no checkpoint says what it starts from, since a set that its script has copied in looks like the model's own.
+// It also needs a yardstick for its first set, since a stump looks like a smaller array. That is the starting set, or else --check.
+// Every later launch must find the same start again, once what the earlier ones wrote has been moved aside.
 
-// noInput is the --start-from of a job that needs no restart files.
+// noInput is the --start-from of a job that needs no set.
 const noInput = "none"
 
-const startAdvice = "name the set to start from with --start-from LABEL, or give --start-from " + noInput
+// checkAdvice names the forms of --check.
+var checkAdvice = "--check BYTES, where BYTES is the size of all the files of one set together; if that varies, give --check a format (" +
+	strings.Join(formats.Names(), ", ") + `) or a command that succeeds only if the files "$@" are whole`
+
+func errStart(format string, args ...any) error {
+	return errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s", fmt.Sprintf(format, args...))
+}
 
 // takeStock returns a restart file that the user has brought since the last run, on any node. It changes none of the program's files.
 func (s *Session) takeStock(ctx context.Context) (brought string, err error) {
 	reports, err := s.ask(ctx, func(int) order { return order{Verb: takeStock, Shared: s.shared} })
 	for _, r := range reports {
 		brought = cmp.Or(brought, r.Brought)
-	}
-	if err == nil && s.naming != byRename {
-		_, err = s.look(ctx)
 	}
 	if err == nil && brought != "" {
 		err = recordInput(ctx, s.Files, nil)
@@ -37,6 +43,9 @@ func (s *Session) takeStock(ctx context.Context) (brought string, err error) {
 // start returns the starting set's label, and the key that the program's own sets must be later than.
 func (s *Session) start(ctx context.Context, fetched []report) (label, floor string, err error) {
 	brought, err := s.takeStock(ctx)
+	if err == nil {
+		err = s.checkDeclared(ctx)
+	}
 	if err != nil {
 		return "", "", err
 	}
@@ -49,51 +58,80 @@ func (s *Session) start(ctx context.Context, fetched []report) (label, floor str
 	return "", "", err
 }
 
+// checkDeclared names the flags that the job lacks, before any of its files is changed.
+func (s *Session) checkDeclared(ctx context.Context) error {
+	sets, err := s.inputs(ctx)
+	if err != nil {
+		return err
+	} else if s.StartFrom == noInput && s.Checker == "" {
+		return errStart("no starting set shows what a whole one is like; add %s", checkAdvice)
+	} else if s.StartFrom != "" {
+		return nil
+	}
+	before, err := recordedInput(ctx, s.Files, s.Patterns)
+	highest, _ := s.highest(sets)
+	likely, which := s.labelOf(highest), "the newest set that is there"
+	if before != nil { // a later set may be the job's own, and torn
+		likely, which = before.Label, "the set that it began with"
+	}
+	const must = "must say what it starts from; "
+	if err != nil {
+		return err
+	} else if likely != "" {
+		return errStart(must+"add --start-from %s to go on from %s, or name another", likely, which)
+	}
+	return errStart(must+"bring a set and name it with --start-from, or to start without one, add --start-from %s%s", noInput, s.lackingCheck())
+}
+
+func (s *Session) lackingCheck() string {
+	if s.Checker != "" {
+		return ""
+	}
+	return " " + checkAdvice
+}
+
 func (s *Session) findStart(ctx context.Context) (label, floor string, err error) {
 	before, err := recordedInput(ctx, s.Files, s.Patterns)
+	if err != nil {
+		return "", "", err
+	}
+	sets, err := s.inputs(ctx)
+	if err != nil {
+		return "", "", err
+	}
+	newest, _ := s.highest(sets)
 	relaunch := before != nil && before.Launcher == s.Turn.Launcher
-	aside := relaunch && before.Aside && s.StartFrom == ""
-	if aside {
-		_, err = s.ask(ctx, func(int) order { return order{Verb: retrieve, Key: s.naming.key(before.Label), Certain: true} })
-	}
-	if err != nil {
-		return "", "", err
-	}
-	sets, err := s.candidates(ctx, before, relaunch)
-	if err != nil {
-		return "", "", err
+	if later := slices.IndexFunc(sets, func(c set) bool {
+		isLaterSet := c.key > s.naming.key(s.StartFrom) && s.lacks(c) == ""
+		return isLaterSet || relaunch && c.key > s.naming.key(before.Floor)
+	}); later >= 0 {
+		sets = sets[:later]
 	}
 	start, lower := s.highest(sets)
-	now := input{Restart: sorted(s.Restart), Floor: start.label, Launcher: s.Turn.Launcher, Aside: aside}
+	now := input{Restart: sorted(s.Restart), Label: s.labelOf(start), Floor: start.label, Launcher: s.Turn.Launcher}
 	for _, count := range start.files {
 		now.Files += count
 	}
-	if s.lacks(start) == "" {
-		now.Label = start.label
-	}
-	known := before != nil && before.Floor == now.Floor && before.Label == now.Label && before.Files <= now.Files
-	if known && s.StartFrom == "" {
-		if now.doubtedSet = before.doubtedSet; !relaunch {
-			now.WrittenNs = unconfirmed // the user may have changed the model since
-		}
-	}
-	s.input = &now
-	var why string
-	switch {
-	case before != nil && !known && (relaunch || s.StartFrom == ""):
-		why = fmt.Sprintf("it began with %s, and now finds %s; put its restart files back as they were", before, now)
-	case s.StartFrom == noInput && now.Label != "":
-		why = now.Label + " is there; move it away"
-	case s.StartFrom != noInput && s.StartFrom != "" && (now.Label == "" || s.naming.key(now.Label) != s.naming.key(s.StartFrom)):
-		why = "there is no whole set " + s.StartFrom + "; bring it"
-	case s.StartFrom == "" && (!known || aside) && start.key != "":
-		why, err = s.judgeInput(ctx, start, lower)
-	}
-	if why != "" {
-		err = errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s, or %s", why, startAdvice)
+	// Only sets that the job itself may have written are moved aside for a start from nothing.
+	inTheWay := before == nil || s.naming == byRename
+	switch again := before != nil && before.Label == now.Label; {
+	case s.StartFrom == noInput && inTheWay && s.labelOf(newest) != "":
+		err = errStart("is to start from nothing, but the set %s is there; give --start-from %[1]s to go on from it, or move the sets away", newest.label)
+	case s.StartFrom != noInput && (now.Label == "" || s.naming.key(now.Label) != s.naming.key(s.StartFrom)):
+		err = errStart("there is no whole set %s; bring it before the run, or correct --start-from", s.StartFrom)
+	case again && (before.Floor != now.Floor || before.Files > now.Files):
+		err = errStart("it began with %s, and now finds %s; put its restart files back as they were, or use a new store", before, now)
+	case now.Label != "":
+		err = s.takeInput(ctx, start, lower, again)
 	}
 	if err == nil && s.naming != byRename {
-		label, err = now.Label, s.settle(ctx, start, relaunch || s.StartFrom != "")
+		// With no set to go by, an output's records are cut only if the job itself may have written them.
+		o := order{Verb: settle, Key: start.key, Certain: now.Label != "" || before != nil}
+		label = now.Label
+		_, err = s.ask(ctx, func(int) order { return o })
+	}
+	if err == nil && start.label != "" {
+		s.Say("the job has no checkpoint, so it takes the restart files " + s.titleOf(start) + " for its input")
 	}
 	if err == nil && !reflect.DeepEqual(before, &now) {
 		err = recordInput(ctx, s.Files, &now)
@@ -101,71 +139,92 @@ func (s *Session) findStart(ctx context.Context) (label, floor string, err error
 	return label, start.key, err
 }
 
-// candidates returns the labels that the job may start from, oldest first. A fixed name counts as its own label.
-func (s *Session) candidates(ctx context.Context, before *input, relaunch bool) ([]set, error) {
-	if s.naming == byRename {
-		reports, err := s.askAll(ctx, weigh)
-		if len(slices.Concat(filesIn(reports)...)) == 0 {
-			return nil, err
-		}
-		return []set{{label: s.fixedName(), files: map[part]int{{}: 1}}}, nil
+// inputs returns the labels that are there, oldest first. A fixed name counts as its own label.
+func (s *Session) inputs(ctx context.Context) ([]set, error) {
+	if s.naming != byRename {
+		return s.look(ctx)
 	}
-	sets, err := s.look(ctx)
-	for i, c := range sets {
-		if relaunch && c.key > s.naming.key(before.Floor) || s.StartFrom != "" && c.key > s.naming.key(s.StartFrom) && s.lacks(c) == "" {
-			return sets[:i], err
-		}
+	reports, err := s.askAll(ctx, weigh)
+	if len(slices.Concat(filesIn(reports)...)) == 0 {
+		return nil, err
 	}
-	return sets, err
+	return []set{{label: s.Restart[0], files: map[part]int{{}: 1}}}, nil
 }
 
-// highest returns the last set, and the one before it. With no set among them, the files may be an input of another layout, and all stay.
+// labelOf returns what --start-from would call some files, or "" if they are no set.
+func (s *Session) labelOf(c set) string {
+	if s.lacks(c) != "" {
+		return ""
+	}
+	return c.label
+}
+
+func (s *Session) titleOf(c set) string {
+	if s.naming == byRename {
+		return "named " + c.label
+	}
+	return "with the label " + c.label
+}
+
+// highest returns the last set, and the one before it. With no set among them, it returns an initial state, if there is one.
 func (s *Session) highest(sets []set) (start, lower set) {
-	var partial set
+	var initial set
 	for _, c := range sets {
 		if s.lacks(c) == "" {
 			start, lower = c, start
-		} else if c.partsOf(s.watches) < len(c.files) {
-			partial = c
+		} else if s.isInitial(c) {
+			initial = c
 		}
 	}
 	if start.label == "" {
-		return partial, lower
+		return initial, lower
 	}
 	return start, lower
 }
 
-// judgeInput says what shows that a starting set is not whole, and what to do about that.
-func (s *Session) judgeInput(ctx context.Context, start, lower set) (string, error) {
-	torn := func(why string) string {
-		if why == "" {
-			return ""
-		}
-		return fmt.Sprintf("its highest set, %s, may not be whole: %s; mend it or move it away", start.label, why)
+// isInitial reports whether files that are no set may be an input of another layout, as OpenFOAM's directory 0 is. Those stay.
+func (s *Session) isInitial(c set) bool {
+	onlyMarkers, lacksPattern := c.partsOf(s.watches) == len(c.files), false
+	for i := range s.watches {
+		lacksPattern = lacksPattern || c.partsOf(i) == 0
 	}
-	if lacks := s.lacks(start); lacks != "" {
-		for i := range s.watches {
-			if start.partsOf(i) == 0 || start.key == s.naming.key("0") {
-				return "", nil // an initial state
-			}
+	return !onlyMarkers && (lacksPattern || c.key == s.naming.key("0"))
+}
+
+// takeInput makes the starting set the yardstick. The first time, it refuses one that looks torn.
+func (s *Session) takeInput(ctx context.Context, start, lower set, again bool) (err error) {
+	var earlier shape
+	if !again && lower.key != "" {
+		if earlier, err = s.weigh(ctx, lower.key); err != nil {
+			return err
 		}
-		return torn(lacks), nil
-	} else if s.isMarked(lower) && !s.isMarked(start) {
-		return torn("it has no " + s.Done), nil
-	}
-	earlier, err := s.weigh(ctx, lower.key)
-	if err != nil {
-		return "", err
 	}
 	own, err := s.weigh(ctx, start.key)
-	if err != nil || own == nil {
-		return "", err
-	} else if s.Checker == "" {
-		less, _ := s.differences(own, earlier)
-		return torn(cmp.Or(less, unfilled(s.Patterns, own, earlier))), nil
+	if err != nil {
+		return err
+	} else if own == nil && s.Checker == "" {
+		return errStart("the files of its set %s cannot all be read, so nothing shows what a whole one is like; add %s", start.label, checkAdvice)
+	} else if !s.readsFiles() {
+		s.whole = own
 	}
-	against, err := s.judgeByCheck(ctx, own, earlier, "the set "+lower.label)
-	return torn(cmp.Or(against.why, unfilled(s.Patterns, own, earlier))), err
+	var against objection
+	switch {
+	case again || own == nil:
+		return nil
+	case s.isMarked(lower) && !s.isMarked(start):
+		against.why = "it has no " + s.Done
+	case s.readsFiles():
+		against, err = s.judgeByCheck(ctx, own, earlier, "the set "+lower.label)
+	default:
+		against.why, _ = s.differences(own, earlier)
+	}
+	why := cmp.Or(against.why, unfilled(s.Patterns, own, earlier))
+	if err != nil || why == "" {
+		return err
+	} else if lower.label == "" {
+		return errStart("its set %s may not be whole: %s; mend it, or give a command as --check that passes it", start.label, why)
+	}
+	return errStart("its set %s may not be whole: %s; give --start-from %s, or if it is whole, move the earlier sets away", start.label, why, lower.label)
 }
 
 // weigh returns the shape of a set that was there before the launch, or nil if it cannot be told.
@@ -175,22 +234,6 @@ func (s *Session) weigh(ctx context.Context, key string) (shape, error) {
 		return nil, err
 	}
 	return s.shapeOf(key, filesIn(reports)), nil
-}
-
-// settle puts aside what is later than the starting set. Unless that set is certain, an output's later records speak against it.
-func (s *Session) settle(ctx context.Context, start set, certain bool) error {
-	_, err := s.ask(ctx, func(int) order { return order{Verb: settle, Key: start.key, Certain: certain} })
-	if err != nil || start.key == "" {
-		return err
-	}
-	if s.sayStart("with the label " + start.label); s.lacks(start) == "" && s.Checker == "" {
-		s.whole, err = s.weigh(ctx, start.key)
-	}
-	return err
-}
-
-func (s *Session) sayStart(which string) {
-	s.Say("the job has no checkpoint, so it takes the restart files " + which + " for its input")
 }
 
 // settle leaves nothing in this node's care that is later than the starting set.

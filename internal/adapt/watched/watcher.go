@@ -20,40 +20,38 @@ import (
 // watcher carries out a Session's orders on one node.
 type watcher struct {
 	greeting
-	matcher    matcher
-	k          keeper
-	connect    func(client.Options) (keeper, error)
-	processes  func() []string // the program's on this node, as directories in /proc
-	vacate     func() error    // returns once no process can write to the files
-	shared     []string
-	news       chan struct{} // a file has been renamed
-	lister     *lister
-	poll       <-chan time.Time           // nil until the program may start
-	told       time.Time                  // of the lister's last change that the Session knows of
-	renames    *renames                   // to a fixed name
-	overlaps   *overlaps                  // nil for a fixed name, or if markers say when a resumed job's sets are finished
-	present    stamp                      // of the file with that name, at the last poll
-	readers    events                     // of the restored files
-	saved      *record                    // that was restored
-	replaced   map[string]*rights.Holders // of the files that were in its way, since 0.5.0 saved none
-	given      map[identity]bool          // those of its files that are watched for a reader
-	first      []*firststart.Keeper       // of the start notes, until a set is saved
-	signing    chan struct{}              // is full while a watcher that leaves is ending those, or is copying an output
-	begunAnew  []string                   // the outputs that an earlier launch wrote over, while there is no checkpoint
-	brought    string                     // a restart file that the user has brought to any node, while there is none
-	trials     trials
-	rotations  rotations
-	observing  bool       // the program may have started
-	sizeLimits sizeLimits // of its processes
-	inspected  inspection
-	verdicts   map[string]verdict  // by key
-	searches   map[string]searches // by output
-	rhythms    rhythms             // by output, after the loss of a node
-	staged     staging
-	last       savedSet
-	marks      map[string]mark // of the outputs in this node's care, at the last set
-	marked     map[string]stamp
-	recounts   map[string]recount
+	matcher   matcher
+	k         keeper
+	connect   func(client.Options) (keeper, error)
+	processes func() []string // the program's on this node, as directories in /proc
+	vacate    func() error    // returns once no process can write to the files
+	shared    []string
+	news      chan struct{} // a file has been renamed
+	lister    *lister
+	poll      <-chan time.Time           // nil until the program may start
+	told      time.Time                  // of the lister's last change that the Session knows of
+	renames   *renames                   // to a fixed name
+	present   stamp                      // of the file with that name, at the last poll
+	readers   events                     // of the restored files
+	saved     *record                    // that was restored
+	replaced  map[string]*rights.Holders // of the files that were in its way, since 0.5.0 saved none
+	given     map[identity]bool          // those of its files that are watched for a reader
+	first     []*firststart.Keeper       // of the start notes, until a set is saved
+	signing   chan struct{}              // is full while a watcher that leaves is ending those, or is copying an output
+	begunAnew []string                   // the outputs that an earlier launch wrote over, while there is no checkpoint
+	brought   string                     // a restart file that the user has brought to any node, while there is none
+	trials    trials
+	rotations rotations
+	observing bool // the program may have started
+	inspected inspection
+	verdicts  map[string]verdict  // by key
+	searches  map[string]searches // by output
+	rhythms   rhythms             // by output, after the loss of a node
+	staged    staging
+	last      savedSet
+	marks     map[string]mark // of the outputs in this node's care, at the last set
+	marked    map[string]stamp
+	recounts  map[string]recount
 }
 
 // keeper is what a watcher needs of the client library.
@@ -137,7 +135,6 @@ func (w *watcher) close() {
 	w.signing <- struct{}{}
 	w.leaveFirst()
 	<-w.signing
-	w.overlaps.close()
 	w.removeSigns()
 	w.readers.Close()
 	if w.renames != nil {
@@ -151,9 +148,7 @@ func (w *watcher) close() {
 // lookAround tells the Session when to look at the sets. It rests at least four times as long as it works.
 func (w *watcher) lookAround() (r report, err error) {
 	began := time.Now()
-	if err = cmp.Or(w.lister.list(), w.rotations.look()); len(w.first) > 0 {
-		w.sizeLimits.note(w.processes())
-	}
+	err = cmp.Or(w.lister.list(), w.rotations.look())
 	if w.matcher.naming == byRename {
 		if now := stampOf(w.matcher.fixedName()); now != w.present {
 			w.present, w.lister.changed = now, began
@@ -185,20 +180,17 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		return w.takeStock(o.Shared)
 	case weigh:
 		return w.weigh(o.Key)
-	case retrieve:
-		return w.lister.retrieve(o.Key, o.Certain, w.checkCurrent)
 	case settle:
 		return w.settle(o.Key, o.Certain)
 	case observe:
 		return w.observe(o.Key, o.Paths)
 	case list:
-		r, err = w.list(o.Ended)
-		r.ReadSet = w.overlaps.firstRead()
+		return w.list(o.Ended)
 	case recall:
 		r.Read = w.sawReader()
 	case inspect:
 		// What the program has flushed on this node must be seen on the one that searches it.
-		if r, err = w.inspect(o.Key, o.Ended); err == nil && w.Flushed {
+		if r, err = w.inspect(o.Key); err == nil && w.Flushed {
 			err = w.syncOutputs()
 		}
 	case check:
@@ -208,7 +200,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case stage:
 		return w.stage(o.Slices)
 	case reinspect:
-		if r, err = w.inspect(o.Key, o.Ended); err == nil && r.Against == "" {
+		if r, err = w.inspect(o.Key); err == nil && r.Against == "" {
 			r.Against, err = w.markOutputs(o.Lengths)
 		}
 	case commit:
@@ -225,7 +217,6 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		if !w.programGone() {
 			r.Against = "the program still runs"
 		}
-		w.testify(&r)
 	case keepMoved:
 		w.signing <- struct{}{}
 		err = w.rotations.look()
@@ -243,7 +234,7 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	w.lister.beganNs = map[string]int64{}
 	for _, dir := range w.lister.own {
 		if err == nil {
-			w.lister.beganNs[dir], err = probe(w.sign(dir), 0)
+			w.lister.beganNs[dir], err = clockAt(w.sign(dir))
 		}
 	}
 	if err = cmp.Or(err, w.dropRestored(), w.awaitReader(restored)); err != nil {
@@ -258,9 +249,7 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	l.start, l.strays, l.changed = floor, map[string]bool{}, time.Now()
 	if w.matcher.naming != byRename {
 		l.sequence = sequence{highest: map[part]string{}, witnesses: map[string]witness{}, arrivals: map[string]witnessed{}}
-		if err = l.release(floor); err == nil && (w.Done == "" || w.saved == nil) {
-			w.overlaps, err = hearOverlaps(w.matcher, floor, w.cares)
-		}
+		err = l.release(floor)
 	} else if w.renames, err = hearRenames(w.matcher.fixedName(), w.news); err == nil {
 		r.Version, err = w.version()
 	}
@@ -308,7 +297,6 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 	for _, s := range w.searches {
 		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })
 	}
-	w.overlaps.release(floor)
 	w.rotations.release(floor)
 	r.Notes, err = w.trials.keepRemade()
 	err = cmp.Or(err, w.lister.release(floor))

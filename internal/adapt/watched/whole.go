@@ -12,6 +12,7 @@ import (
 )
 
 // A program may give a set up half written, and go on. So a finished set must also be like one that is known to be whole, or pass --check.
+// One of the two is always there: a job with neither a checkpoint nor a starting set is refused unless it has a --check.
 
 // shape has the files of each part of a set, smallest first.
 type shape map[part][]slice
@@ -21,8 +22,9 @@ func (s *Session) shapeOf(key string, files [][]slice) shape {
 	all := shape{}
 	for node, own := range files {
 		for _, f := range own {
+			f.node = s.carer(node, f.Path)
 			for _, n := range s.names(f.Path) {
-				if p := n.part(s.carer(node, f.Path)); n.whole && !n.marker && (n.key == key || s.naming == byRename) && f.Offset == 0 {
+				if p := n.part(f.node); n.whole && !n.marker && (n.key == key || s.naming == byRename) && f.Offset == 0 {
 					all[p] = append(all[p], f)
 				}
 			}
@@ -34,11 +36,16 @@ func (s *Session) shapeOf(key string, files [][]slice) shape {
 	return all
 }
 
+// bytes counts a file once, even if several patterns name it.
 func (sh shape) bytes() (total int64) {
+	sizes := map[located]int64{}
 	for _, files := range sh {
 		for _, f := range files {
-			total += f.Bytes
+			sizes[located{f.node, f.Path}] = f.Bytes
 		}
+	}
+	for _, bytes := range sizes {
+		total += bytes
 	}
 	return total
 }
@@ -78,7 +85,7 @@ func (s *Session) differences(own, like shape) (less, more string) {
 			continue
 		}
 		for i, f := range own[p] {
-			if had := like[p][i].Bytes; f.Bytes != had && s.Checker == "" {
+			if had := like[p][i].Bytes; f.Bytes != had && !s.readsFiles() {
 				note(f.Bytes-had, fmt.Sprintf("%s has %d bytes, and not %d", f.Path, f.Bytes, had))
 			}
 		}
@@ -147,45 +154,44 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 	if s.whole == nil && c.outnumbered {
 		return objection{why: "a later set has more files", kind: gone}, nil
 	}
-	like, whose, voucher := s.whole, "the last whole set", ""
-	if like == nil {
+	like, whose := s.whole, "the last whole set"
+	if like == nil && s.readsFiles() {
 		s.ledger.entries[c.key].shape = own
-		voucher, like = s.ledger.largestBefore(c.key, s.Checker != "")
-		whose = "an earlier set"
+		like, whose = s.ledger.largestBefore(c.key), "an earlier set"
 	}
 	if less, _ := s.differences(own, like); less == "" {
 		if against := s.judgeValues(c, own, like); against.why != "" {
 			return against, nil
 		}
 	}
-	if s.Checker != "" {
+	if s.readsFiles() {
 		return s.judgeByCheck(ctx, own, like, whose)
-	} else if like == nil && c.proof != exited {
-		return objection{why: "only the next can show that its sizes are those of a whole set; --check would save it", kind: harmless}, nil
-	} else if like == nil && !s.ledger.isNewest(c.key) {
-		return objection{why: "no other set has its sizes", kind: harmless}, nil
-	} else if like == nil {
-		return s.stumps.cramped[c.key], nil
 	}
-	against, err := s.judgeBySizes(ctx, c.label, own, like, whose)
-	return cmp.Or(against, s.stumps.cramped[voucher]), err
+	return s.judgeBySizes(ctx, c.label, own)
 }
 
-func (s *Session) judgeBySizes(ctx context.Context, label string, own, like shape, whose string) (objection, error) {
-	less, more := s.differences(own, like)
-	if less+more == "" {
+// judgeBySizes compares a set with the size that --check gives, and with the last whole set unless that has another.
+func (s *Session) judgeBySizes(ctx context.Context, label string, own shape) (objection, error) {
+	has, due := own.bytes(), cmp.Or(s.size(), s.whole.bytes())
+	var why string
+	oversized := has > due
+	if less, more := s.differences(own, s.whole); s.whole != nil && s.whole.bytes() == due && less+more != "" {
+		why, oversized = cmp.Or(more, less)+" as in the last whole set", more != ""
+	} else if has != due {
+		why = fmt.Sprintf("it has %d bytes in all, and not %d as --check says", has, due)
+	} else {
 		return objection{}, nil
 	}
 	reports, err := s.askAll(ctx, check) // only for its name
 	checker := "COMMAND"
 	for _, r := range reports {
-		if own.bytes() != like.bytes() {
+		if has != due {
 			checker = cmp.Or(r.Checker, checker)
 		}
 	}
-	why := fmt.Sprintf("%s as in %s; if whole sets differ so, give --check %s", cmp.Or(more, less), whose, checker)
-	if err == nil && more != "" && s.whole != nil {
-		// Either the sizes vary, or the set that was taken for whole is not.
+	why += "; if whole sets differ so, give --check " + checker
+	if err == nil && oversized {
+		// Either the sizes vary, or what was taken for whole is not.
 		err = errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", notSaved(label, why))
 	}
 	return objection{why: why, kind: short}, err

@@ -30,7 +30,6 @@ const (
 	fill                  // write the slices of the files that are missing
 	publish               // give those files their names
 	weigh                 // with no checkpoint: describe a set that is there
-	retrieve              // or one that has been put aside
 	settle                // and put aside what is later than the starting set
 	observe               // start to watch
 	list                  // say which sets there are
@@ -55,11 +54,11 @@ type order struct {
 	Greeting   greeting         // begin
 	Shared     []string         // takeStock and prepare: the directories that every node sees
 	Brought    string           // prepare: as in any node's report
-	Certain    bool             // settle and retrieve: the job is known to start from that set
+	Certain    bool             // settle: the outputs' later records are known to be dispensable
 	Foreign    bool             // commit: the launch has only brought the set in
 	Began      int64            // commit: the step that the launch was given
 	Key        string           // of the set that the order is about
-	Ended      bool             // list and the inspections: the program has exited with 0
+	Ended      bool             // list: the program has exited with 0
 	Label      string           // commit
 	Step       int64            // commit
 	Hold       string           // commit: why the checkpoint before it must be pinned
@@ -95,7 +94,7 @@ type report struct {
 	Sees      []string // fetch: the directories in which it found the first node's sign
 	Saved     *record  // fetch: nil if the job has no checkpoint
 	Differing []string // fetch: files that are not in place as they were saved
-	Brought   string   // takeStock: a restart file that the user has brought since the last run; census: ReadSet, if it has an old time
+	Brought   string   // takeStock: a restart file that the user has brought since the last run
 
 	Sets    map[string]listed // list: by key
 	Version version           // observe and list: of a fixed name
@@ -103,16 +102,12 @@ type report struct {
 	Touched string            // or one that changed before the launch wrote any set
 	World   world             // list: until the launch has saved
 	Read    bool              // recall
-	ReadSet string            // census: the label of a set that came during the launch, and that the program read
 
-	WrittenNs  map[string]int64 // census: the time of each set, by key
-	SizeLimits []uint64         // the inspections: of files, that the program's processes have had
-	Full       []string         // and the directories that have no room, until the job has saved
-	Files      []slice          // weigh and the inspections: those in its care, whole
-	Checker    string           // check: the one that ran
-	Cuts       map[string]cut   // search: of the outputs in its care
-	Newest     string           // lookOut: a file
-	Age        time.Duration    // of its last change
+	Files   []slice        // weigh and the inspections: those in its care, whole
+	Checker string         // check: the one that ran
+	Cuts    map[string]cut // search: of the outputs in its care
+	Newest  string         // lookOut: a file
+	Age     time.Duration  // of its last change
 
 	Against string // why the set cannot be saved now
 	Kind    kind   // of that
@@ -135,6 +130,7 @@ type slice struct {
 	Text       string          `json:"-"` // all that a link holds
 	At         moment          `json:"-"` // of a fixed name
 
+	node    int    // that answers for it, in a shape
 	savedAs string // the Path in a restored record, which may have been spelled otherwise
 }
 

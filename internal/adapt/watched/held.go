@@ -1,0 +1,91 @@
+package watched
+
+import (
+	"context"
+	"slices"
+)
+
+// A death closes files too, so a set that a rank still filled when it began the next looks finished once the rank has died.
+// A dead rank begins no further set. So unless --done or a check vouches for a set, it is committed only once two later ones
+// are begun. It is copied as soon as it is finished, since a program that keeps two sets deletes it at just that moment.
+
+// heldSet has been copied, and waits for its commit.
+type heldSet struct {
+	set
+	copied [][]slice // the files that were in each node's care
+}
+
+// isSure reports whether a finished set cannot have been closed by a death, or is known to be whole even so.
+// Where several ranks may share a part, only the number of its files shows that all of them live.
+func (s *Session) isSure(c set) bool {
+	if s.ended || s.Done != "" || s.readsFiles() || s.naming == byRename {
+		return true
+	}
+	for p, count := range c.files {
+		if mayLag := p.Rank == "" && s.world.Several; !mayLag {
+			count = 1
+		}
+		if s.ledger.begunAfter(c.key, p, count) < 2 {
+			return false
+		}
+	}
+	return true
+}
+
+// holdBack takes a set that has been copied. The log explains only the launch's first.
+func (s *Session) holdBack(c set, copied [][]slice) {
+	s.held = &heldSet{c, copied}
+	if s.ledger.excuse(c.key); !s.toldHeld {
+		s.Say("the set " + c.label + " is copied, and will be saved once one more is begun; --done would save each set at once")
+		s.toldHeld = true
+	}
+}
+
+// settleHeld commits the held set once it is sure. It gives the copy up if the set has changed, or if a later one is sure first.
+func (s *Session) settleHeld(ctx context.Context, finished []set) error {
+	h := s.held
+	if h == nil {
+		return nil
+	} else if !s.isSure(h.set) {
+		if slices.ContainsFunc(finished, func(c set) bool { return c.key > h.key && s.isSure(c) }) {
+			return s.dropHeld(ctx)
+		}
+		return nil
+	}
+	now, against, err := s.inspect(ctx, h.key, nil)
+	switch {
+	case err != nil:
+		return err
+	case against.why != "" || !h.stillHas(now):
+		return s.dropHeld(ctx)
+	}
+	if err := s.admit(); err != nil {
+		return err
+	}
+	s.held = nil
+	if against, err = s.commit(ctx, h.set, s.shapeOf(h.key, h.copied)); against.why != "" {
+		s.ledger.object(h.key, against)
+	}
+	return err
+}
+
+// stillHas reports whether the copy has each of these files as it is now. The program may have deleted the others.
+func (h *heldSet) stillHas(now [][]slice) bool {
+	for node, files := range now {
+		copied := map[string]stamp{}
+		for _, f := range h.copied[node] {
+			copied[f.Path] = f.stamp()
+		}
+		if slices.ContainsFunc(files, func(f slice) bool { return copied[f.Path] != f.stamp() }) {
+			return false
+		}
+	}
+	return true
+}
+
+// dropHeld leaves the set to be judged anew.
+func (s *Session) dropHeld(ctx context.Context) error {
+	s.ledger.entries[s.held.key].against, s.held = objection{}, nil
+	_, err := s.askAll(ctx, discard)
+	return err
+}
