@@ -3,17 +3,13 @@ package process
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"strconv"
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/supervisor"
@@ -40,7 +36,6 @@ type Job struct {
 	groups map[int]bool // process groups that may have members
 	unread []*os.File   // the ropes for AwaitShells
 	killed []int        // that orphans has yet to hear of
-	limits []uint64     // on the size of files, with which its processes have exited
 }
 
 // Options say how a job's processes end.
@@ -88,7 +83,6 @@ func (j *Job) Add(name string, cmd *exec.Cmd, start func() error) error {
 	j.sweeper.tell(pid)
 	j.mu.Unlock()
 	j.alive.Go(func() {
-		j.noteSizeLimit(pid)
 		if err := cmd.Wait(); !cmd.ProcessState.Success() {
 			e := supervisor.Exit{Failure: fmt.Sprintf("%s ended with %v", name, err), Code: cmd.ProcessState.ExitCode()}
 			if j.options.Explain != nil {
@@ -99,25 +93,6 @@ func (j *Job) Add(name string, cmd *exec.Cmd, start func() error) error {
 		j.clear(pid, !cmd.ProcessState.Exited())
 	})
 	return nil
-}
-
-// noteSizeLimit waits for a process to exit. Its limits can be read until it is reaped.
-func (j *Job) noteSizeLimit(pid int) {
-	for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
-		err = unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil)
-	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if limit := new(unix.Rlimit); unix.Prlimit(pid, unix.RLIMIT_FSIZE, nil, limit) == nil {
-		j.limits = append(j.limits, limit.Cur)
-	}
-}
-
-// SizeLimits returns the limits on the size of files with which its own processes have exited.
-func (j *Job) SizeLimits() []uint64 {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return slices.Clone(j.limits)
 }
 
 // clear ends what is left of a group whose leader has exited. A launcher inside a
