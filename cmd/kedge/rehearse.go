@@ -8,6 +8,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/ops/console"
+	"halyard.example/kedge/internal/run"
 	"halyard.example/kedge/internal/run/rehearse"
 	"halyard.example/kedge/internal/run/rehearse/audit"
 )
@@ -34,7 +35,7 @@ Exit status: 0 if the restart is exact, 20 if it is bad, 21 if the job is not
 reproducible by itself, 22 if nothing was proven, 70 if the job fails unbroken.`,
 		Example: `  kedge rehearse --compare 'history/*.nc' -- mpirun -n 4 ./model
   kedge rehearse --checkpoints 4 --resume-ranks 6 -- srun -n 8 ./model
-  kedge rehearse --watch 'restart.{step}' --output 'log={step} ' -- ./model.sh`,
+  kedge rehearse --watch 'restart.{step}' --start-from 0 --output 'log={step} ' -- ./model.sh`,
 		// This runs before the settings, which name the real job's store, fill in the flag.
 		Args: func(cmd *cobra.Command, _ []string) (err error) {
 			c.Store, err = cmd.Flags().GetString("store")
@@ -73,7 +74,7 @@ reproducible by itself, 22 if nothing was proven, 70 if the job fails unbroken.`
 // keepToRehearsal refuses another store to a command that a rehearsed script runs. Agents
 // would do its writing, and they are not confined.
 func keepToRehearsal(cmd *cobra.Command) error {
-	own := os.Getenv(rehearse.StoreEnv)
+	own := os.Getenv(run.RehearsalStoreEnv)
 	if store, _ := cmd.Flags().GetString("store"); own != "" && store != "" && store != own {
 		return errcode.New(errcode.Invalid, "a rehearsal may not use the store %s; rehearse only the command that follows `kedge run --`", store)
 	}

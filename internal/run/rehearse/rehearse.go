@@ -171,17 +171,23 @@ func (r *rehearsal) judge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.unbroken = unbroken; len(unbroken.checkpoints) == 1 { // too few for any other kill
+		if err := r.tryStart(ctx, whole); err != nil {
+			return err
+		}
+	}
 	if err := r.usable(unbroken); err != nil {
 		return err
 	}
-	r.unbroken = unbroken
 	kills := r.kills(unbroken)
 	c, resumed, err := r.try(ctx, "resumed", whole, kills[0])
 	if err != nil {
 		return err
 	}
 	verdict := r.approve(c, unbroken, resumed)
-	if f, _ := errors.AsType[*finding](verdict); f.verdict == Exact && len(kills) > 1 {
+	if f, _ := errors.AsType[*finding](verdict); f.verdict != Exact {
+		return verdict
+	} else if len(kills) > 1 {
 		first := resumed
 		if c, resumed, err = r.try(ctx, "resumed-2", whole, kills[1]); err != nil {
 			return err
@@ -192,7 +198,35 @@ func (r *rehearsal) judge(ctx context.Context) error {
 		}
 		r.Say(fmt.Sprintf("a resume from step %d agrees too", resumed.from))
 	}
-	return verdict
+	return cmp.Or(r.tryStart(ctx, whole), verdict)
+}
+
+const startAdvice = "Its --start-from may be false: bring a starting set before `kedge run`, and not in the job's script, and name it there"
+
+// tryStart kills a watched job before its first save, and returns no error if it then agrees with the unbroken run.
+// Kedge moves aside a set that came during the killed launch, which it cannot tell from the model's own.
+// A fixed name needs no such kill, since a file that is renamed to it is saved at once.
+func (r *rehearsal) tryStart(ctx context.Context, whole leg) error {
+	if len(r.Watch.Restart) == 0 || !r.names.Labelled() {
+		return nil
+	}
+	again, err := r.take(ctx, "restarted", leg{held: true}, whole)
+	if err != nil {
+		return err
+	}
+	c, err := r.compare(r.unbroken, again)
+	switch {
+	case err != nil:
+		return err
+	case len(c.differences) > 0:
+		if err := r.blame(ctx, whole, again, &c); err != nil {
+			return err
+		}
+	case len(c.checkpoints) == 0 && len(c.outputs) == 0:
+		return found(Unproven, "after a kill before its first save, the job has no checkpoint or named file in common with the unbroken run. %s", startAdvice)
+	}
+	r.Say("a start after a kill before the first save agrees too")
+	return nil
 }
 
 // kills returns the legs that end in a kill. They keep two checkpoints in a row, of which at most one can end a cycle, as of a five-day mean.
@@ -237,6 +271,9 @@ func (r *rehearsal) blame(ctx context.Context, whole leg, resumed *take, c *comp
 		if *c, err = r.compare(unbroken, resumed); err != nil || len(c.differences) == 0 {
 			return err
 		}
+	}
+	if resumed.begunAgain {
+		return found(BadRestart, "after a kill before its first save, %s. %s", c, startAdvice)
 	}
 	if whole.ranks = r.ResumeRanks; whole.ranks != 0 {
 		if err := r.control(ctx, "other-ranks", whole, unbroken, c, "unbroken runs on the two numbers of ranks differ",

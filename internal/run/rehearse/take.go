@@ -29,15 +29,13 @@ const (
 	flushPatience = 30 * time.Second
 )
 
-// StoreEnv tells the commands in a rehearsal which store is theirs.
-const StoreEnv = "KEDGE_REHEARSAL_STORE"
-
 var denial = regexp.MustCompile(`(?i).{0,200}(permission denied|read-only file system).{0,200}`)
 
 // take is one run of the job from its beginning, and what it left.
 type take struct {
 	dir, log    string
 	resumed     bool
+	begunAgain  bool // after a kill before its first save
 	stopped     bool // before the job's end
 	flushed     bool // all of its ranks were stopped at one call, with empty buffers
 	portable    bool
@@ -75,7 +73,7 @@ const (
 
 // leg is one `kedge run` of a take.
 type leg struct {
-	kept  int    // of its first checkpoints
+	kept  int    // of its first checkpoints; 0 only for a watched job that is held
 	held  bool   // it is ended at its next checkpoint call
 	end   string // with held: feint, flush, or "" for neither
 	ranks int    // 0: the job's own number
@@ -213,6 +211,9 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	case t.stopped && kill:
 		if err := v.wipe(ctx); err != nil {
 			return fmt.Errorf("empty the killed node's TMPDIR: %w", err)
+		} else if l.kept == 0 {
+			t.begunAgain, t.logged = true, len(lines(t.log))
+			return nil
 		}
 		return r.noteResume(ctx, v.store, t, l.kept)
 	case t.stopped || status == 0 && !kill:
@@ -224,6 +225,9 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	case status == int(run.GaveUp) && t.resumed:
 		r.showTail(t.log, t.logged)
 		return found(BadRestart, "the job runs unbroken, but fails when it resumes from step %d", t.from)
+	case status == int(run.GaveUp) && t.begunAgain:
+		r.showTail(t.log, t.logged)
+		return found(BadRestart, "the job runs unbroken, but fails after a kill before its first save. %s", startAdvice)
 	case status == int(run.GaveUp):
 		if line := denial.FindString(r.showTail(t.log, t.logged)); line != "" && !r.Unconfined {
 			return found(JobFails, "it said %q. In a rehearsal it can write only inside its working directory and TMPDIR", line)
@@ -295,8 +299,10 @@ func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
 			cmd.Env = append(cmd.Env, r.moved(variable))
 		}
 	}
-	cmd.Env = slices.Concat(cmd.Env, v.env, l.env, []string{"PWD=" + r.work, StoreEnv + "=" + v.store, fmt.Sprint("KEDGE_REHEARSAL_CALLS=", l.kept)})
-	if l.held {
+	cmd.Env = slices.Concat(cmd.Env, v.env, l.env, []string{"PWD=" + r.work, run.RehearsalStoreEnv + "=" + v.store, fmt.Sprint("KEDGE_REHEARSAL_CALLS=", l.kept)})
+	if l.held && l.kept == 0 {
+		cmd.Env = append(cmd.Env, run.FirstSaveCueEnv+"="+cue)
+	} else if l.held {
 		cmd.Env = append(cmd.Env, "KEDGE_REHEARSAL_CUE="+cue, "KEDGE_REHEARSAL_END="+l.end)
 	}
 	cmd.Dir, cmd.SysProcAttr = r.work, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
