@@ -7,5 +7,5 @@
 export RESTARTS="/dev/shm/$USER$PWD"
 # What an earlier job left on these nodes must not pass for a new job's input.
 srun rm -rf "/dev/shm/$USER$PWD"
-exec kedge run --store checkpoints --spares 1 --requeue --check openfoam --prune \
+exec kedge run --store checkpoints --spares 1 --requeue --start-from none --check openfoam --prune \
   --watch "$RESTARTS/processor{rank}/{time}" --watch "$RESTARTS/processor{rank}/{time}/phi*" -- srun sh -e openfoam-rank.sh

@@ -20,7 +20,7 @@ func TestSetsOfAnotherSizeEndTheJobUntilItHasACheck(t *testing.T) {
 			s := newScripted(t)
 			s.gates("never")
 			const flags, put = "--watch DIR/r.{step}", `put() { head -c $2 /dev/zero >r.$1; }; `
-			s.run(flags, put+`put 1 1000; put 2 1000`).wantExit(0)
+			s.run(flags+cold+"--check 1000", put+`put 1 1000; put 2 1000`).wantExit(0)
 			j := s.run(flags, put+c.later)
 			j.wantExit(70)
 			require.Contains(t, j.said(), c.said)
@@ -38,7 +38,7 @@ func TestStepsThatBeginAgainAreNotCalledSaved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("saved", "pause")
-			j := s.run("--watch DIR/r.{step}", `for step in 1 2 3; do echo a >r.$step; done; gate saved; pause; `+write)
+			j := s.run("--watch DIR/r.{step}"+cold+"--check 2", `for step in 1 2 3 4; do echo a >r.$step; done; gate saved; pause; `+write)
 			s.awaitStep(j, 2)
 			s.open(j, "saved")
 			j.wantExit(70)
@@ -52,8 +52,8 @@ func TestTheUserMayTendOldSets(t *testing.T) {
 	s.gates("saved", "pause")
 	const flags = "--watch DIR/r.{step}.nc"
 	const tend = `pause; touch r.1.nc; chmod 400 r.1.nc; gzip r.2.nc; pause; mv r.2.nc.gz old.gz; gunzip old.gz; mv old r.2.nc; pause; `
-	s.run(flags, `for step in 1 2 3; do echo a >r.$step.nc; done`).wantExit(0)
-	j := s.run(flags, tend+`cat r.3.nc >r.4.nc; echo a >r.5.nc; gate saved; `+tend+`gzip r.3.nc`)
+	s.run(flags+cold+"--check 2", `for step in 1 2 3; do echo a >r.$step.nc; done`).wantExit(0)
+	j := s.run(flags, tend+`cat r.3.nc >r.4.nc; echo a | tee r.5.nc >r.6.nc; gate saved; `+tend+`gzip r.3.nc`)
 	s.awaitStep(j, 4)
 	s.open(j, "saved")
 	j.wantExit(0)
@@ -62,7 +62,7 @@ func TestTheUserMayTendOldSets(t *testing.T) {
 func TestOldSetsMayBeCompressed(t *testing.T) {
 	s := newScripted(t)
 	s.gates("saved", "pause")
-	j := s.run("--watch DIR/r.{step}.*", `for step in 1 2 3; do echo a >r.$step.nc; done; gate saved; pause; cp r.1.nc r.1.nc.gz; rm r.1.nc`)
+	j := s.run("--watch DIR/r.{step}.*"+cold+"--check 2", `for step in 1 2 3 4; do echo a >r.$step.nc; done; gate saved; pause; cp r.1.nc r.1.nc.gz; rm r.1.nc`)
 	s.awaitStep(j, 2)
 	s.open(j, "saved")
 	j.wantExit(0)
@@ -77,7 +77,7 @@ func TestARunThatDoesNotReadItsSetCannotPushItOut(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
 			const put = `echo new >new; mv new state; `
-			s.run("--watch DIR/state", put).wantExit(0)
+			s.run("--watch DIR/state"+cold+"--check 4", put).wantExit(0)
 			for _, sets := range []int{3, 1, 1, 4} {
 				s.run("--watch DIR/state", c.begin+"; "+strings.Repeat(put, sets)).wantExit(0)
 			}
@@ -99,7 +99,7 @@ func TestEveryRankOfASetCounts(t *testing.T) {
 	for name, second := range map[string]string{"unmarked": `echo 2 >r.2.1`, "absent": `true`} {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
-			const flags = "--ranks 1 --watch DIR/r.{step}.{rank} --done DIR/done.{step}.{rank} " + anySize
+			const flags = "--ranks 1 --watch DIR/r.{step}.{rank} --done DIR/done.{step}.{rank}" + cold + anySize
 			s.run(flags, `echo 1 | tee r.1.0 r.1.1`).wantExit(0)
 			s.run(flags, `
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP >seen; exit; fi
@@ -111,7 +111,7 @@ func TestEveryRankOfASetCounts(t *testing.T) {
 
 func TestAChangedSizeNamesTheCheckForItsFormat(t *testing.T) {
 	s := newScripted(t)
-	j := s.run("--watch DIR/r.{step}", `printf 'CDF\1%99s' >r.1; printf 'CDF\1%999s' >r.2`)
+	j := s.run("--watch DIR/r.{step}"+cold+"--check 103", `printf 'CDF\1%99s' >r.1; printf 'CDF\1%999s' >r.2`)
 	j.wantExit(70)
 	require.Contains(t, j.said(), "give --check netcdf")
 }

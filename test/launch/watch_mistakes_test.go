@@ -12,7 +12,7 @@ func TestOneNameOfAnotherSizeIsNotSaved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
 			const put = `put() { head -c $1 /dev/zero >new; mv new state; }; `
-			s.run("--watch DIR/state", put+`put 1000`).wantExit(0)
+			s.run("--watch DIR/state"+cold+"--check 1000", put+`put 1000`).wantExit(0)
 			j := s.run("--watch DIR/state", put+`put `+size)
 			j.wantExit(70)
 			require.Contains(t, j.said(), "has "+size+" bytes, and not 1000")
@@ -27,7 +27,7 @@ func TestLabelsThatLackAPatternAreUnsavedSets(t *testing.T) {
 	for second, status := range map[string]int{"ice.{step}": 70, "ocn.{step}/flux": 0} {
 		t.Run(second[:3], func(t *testing.T) {
 			s := newScripted(t)
-			j := s.run("--watch DIR/ocn.{step} --watch DIR/"+second, `mkdir ocn.1 ocn.2; echo 1 | tee ocn.1/flux ice.1 ocn.2/plot`)
+			j := s.run("--watch DIR/ocn.{step} --watch DIR/"+second+cold+anySize, `mkdir ocn.1 ocn.2; echo 1 | tee ocn.1/flux ice.1 ocn.2/plot`)
 			j.wantExit(status)
 			require.Contains(t, j.said(), "the set 2 is not saved: it has no")
 		})
@@ -37,7 +37,7 @@ func TestLabelsThatLackAPatternAreUnsavedSets(t *testing.T) {
 // The header looks like a record of step 4000, so every cut would come before it.
 func TestARecordOutOfOrderCostsNoRows(t *testing.T) {
 	s := newScripted(t)
-	j := s.run("--watch DIR/r.{step} --output DIR/log={step}", `echo 4000 atoms >log; for i in 1 2 3; do echo $i >>log; echo $i >r.$i; done`)
+	j := s.run("--watch DIR/r.{step} --output DIR/log={step}"+cold+"--check 2", `echo 4000 atoms >log; for i in 1 2 3; do echo $i >>log; echo $i >r.$i; done`)
 	j.wantExit(70)
 	require.Contains(t, j.said(), "fall back to 1")
 }
@@ -45,7 +45,7 @@ func TestARecordOutOfOrderCostsNoRows(t *testing.T) {
 func TestAFlushedOutputWhoseMarkMatchesNothingIsNotCutAtItsEnd(t *testing.T) {
 	s := newScripted(t)
 	s.gates("second", "third", "saved")
-	j := s.run("--watch DIR/r.{step} --output DIR/log=Step{step} --output-flushed "+anySize, `
+	j := s.run("--watch DIR/r.{step} --output DIR/log=Step{step} --output-flushed"+cold+anySize, `
 		echo step1 >log; echo >r.1; echo step2 >>log; echo >r.2; gate second
 		echo step3 >>log; echo >r.3; gate third
 		echo >r.4; gate saved`)
@@ -62,7 +62,7 @@ func TestAFlushedOutputWhoseMarkMatchesNothingIsNotCutAtItsEnd(t *testing.T) {
 func TestARoundedLabelCostsNoRow(t *testing.T) {
 	for rows, status := range map[string]int{"0.2 0.30000000000000004": 70, "0.3 0.301": 0, "0.2 0.4": 0} {
 		t.Run(rows, func(t *testing.T) {
-			j := newScripted(t).run("--watch DIR/r_{time} --output DIR/log={time}", `printf '%s\n' `+rows+` >log; echo >r_0.3`)
+			j := newScripted(t).run("--watch DIR/r_{time} --output DIR/log={time}"+cold+"--check 1", `printf '%s\n' `+rows+` >log; echo >r_0.3`)
 			if j.wantExit(status); status != 0 {
 				require.Contains(t, j.said(), "rounds to")
 			}
@@ -74,7 +74,7 @@ func TestARoundedLabelCostsNoRow(t *testing.T) {
 func TestALaterLabelDoesNotStandInForADoneFile(t *testing.T) {
 	s := newScripted(t)
 	s.gates("saved", "dead")
-	j := s.run("--watch DIR/r.{step} --done DIR/done.{step} "+anySize, `
+	j := s.run("--watch DIR/r.{step} --done DIR/done.{step}"+cold+anySize, `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP >seen; exit; fi
 		echo 1111 >r.1; touch done.1; gate saved
 		sh -c 'truncate -s 5 r.2 r.3; exec 5<>r.2; printf 22 >&5; kill -9 $$' || true
@@ -91,7 +91,7 @@ func TestALaterLabelDoesNotStandInForADoneFile(t *testing.T) {
 func TestABuiltInCheckNeedsTheLastCheckpointsFiles(t *testing.T) {
 	s := newScripted(t)
 	const flags, put = "--watch DIR/*.{step}.nc ", `put() { { printf 'CDF\1'; head -c 28 /dev/zero; } >$1.nc; }; `
-	s.run(flags+"--check netcdf", put+`put r.1`).wantExit(0)
+	s.run(flags+cold+"--check netcdf", put+`put r.1`).wantExit(0)
 	s.run(flags+"--check netcdf", put+`put r.2; put means.2`).wantExit(0)
 	j := s.run(flags+"--check netcdf", put+`put r.3`)
 	j.wantExit(70)

@@ -20,6 +20,9 @@ import (
 // anySize is a check that every set passes.
 const anySize = "--check first=$1"
 
+// cold declares a job with no starting set, which then needs a --check.
+const cold = " --start-from none "
+
 // scripted is a cluster, and a directory in which a shell script plays a model that does not call Kedge.
 type scripted struct {
 	*testing.T
@@ -68,7 +71,7 @@ func (s *scripted) awaitStep(j *job, step int64) {
 	})
 }
 
-// The program leaves set 30 unfinished, goes on to begin set 40, and fails after longer than a save takes.
+// The program leaves set 30 unfinished, goes on to begin the sets 40 and 50, and fails after longer than a save takes.
 func TestAnUnfinishedSetIsNeverSaved(t *testing.T) {
 	for why, unfinished := range map[string]string{
 		"r.30.a is still open": `exec 5>r.30.a; echo 3333 >&5; echo 3333 >r.30.b`,
@@ -78,14 +81,14 @@ func TestAnUnfinishedSetIsNeverSaved(t *testing.T) {
 		t.Run(strings.ReplaceAll(why, ",", ""), func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("first", "saved", "unfinished", "pause")
-			j := s.run("--watch DIR/r.{step}.* --output DIR/log={step} --max-failures 1", `
+			j := s.run("--watch DIR/r.{step}.* --output DIR/log={step} --max-failures 1"+cold+"--check 10", `
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* $(cat r.20.a r.20.b log) >seen; exit; fi
 				for step in 10 20; do echo $step >>log; pause; echo $step$step >r.$step.a; echo $step$step >r.$step.b; pause; done
 				gate first; echo 30 >>log; pause
 				`+unfinished+`
-				pause; echo 40 >>log; echo 4 >r.40.a; gate saved; rm r.20.b; echo 4 >r.40.b
+				pause; echo 40 >>log; echo 4 >r.40.a; gate saved; rm r.20.b; echo 4 | tee r.40.b r.50.a >r.50.b
 				gate unfinished; exit 1`)
-			j.awaitMessage("the set 10 is not saved: only the next")
+			j.awaitMessage("the set 10 is copied, and will be saved once one more is begun")
 			s.open(j, "first")
 			s.awaitStep(j, 20)
 			s.open(j, "saved")
@@ -103,7 +106,7 @@ func TestAnUnfinishedSetIsNeverSaved(t *testing.T) {
 func TestASetThatOnlyLooksFinishedIsNotRestored(t *testing.T) {
 	s := newScripted(t)
 	s.gates("stalled", "pause")
-	j := s.run("--watch DIR/r.{step}.*", `
+	j := s.run("--watch DIR/r.{step}.*"+cold+anySize, `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.[34]* >seen; exit; fi
 		for step in 10 20 30 40; do pause; echo $step >r.$step.a; done
 		gate stalled; exit 1`)
@@ -114,11 +117,42 @@ func TestASetThatOnlyLooksFinishedIsNotRestored(t *testing.T) {
 	require.Equal(t, "30 r.30.a\n", s.read("seen"))
 }
 
+// The program deletes each set as it begins the second after it, which is just when Kedge may commit it.
+func TestAProgramThatKeepsTwoSets(t *testing.T) {
+	s := newScripted(t)
+	s.gates("copied", "saved")
+	j := s.run("--watch DIR/r.{step}"+cold+"--check 2", `
+		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.*/* $(cat r.1/state) >seen; exit; fi
+		put() { mkdir -p r.$1/empty; echo $1 >r.$1/state; }
+		put 1; put 2; gate copied; rm -r r.1; put 3; gate saved; exit 1`)
+	j.awaitMessage("the set 1 is copied")
+	s.open(j, "copied")
+	s.awaitStep(j, 1)
+	s.open(j, "saved")
+	j.wantExit(0)
+	require.Equal(t, "1 r.1/empty r.1/state 1\n", s.read("seen"))
+}
+
+// The program fills a set only after it has begun the next, by when Kedge has copied it.
+func TestASetThatChangesAfterItsCopyIsCopiedAgain(t *testing.T) {
+	s := newScripted(t)
+	s.gates("copied", "saved")
+	j := s.run("--watch DIR/r.{step}"+cold+"--check 2", `
+		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP $(cat r.1) >seen; exit; fi
+		echo 0 | tee r.1 >r.2; gate copied; echo 1 1<>r.1; echo 0 >r.3; gate saved; rm r.1; exit 1`)
+	j.awaitMessage("the set 1 is copied")
+	s.open(j, "copied")
+	s.awaitStep(j, 1)
+	s.open(j, "saved")
+	j.wantExit(0)
+	require.Equal(t, "1 1\n", s.read("seen"))
+}
+
 // Its sets last longer and longer, so that a slow machine too can copy one.
 func TestAProgramThatKeepsOnlyItsLastSet(t *testing.T) {
 	s := newScripted(t)
 	s.gates("pause")
-	j := s.run("--watch DIR/r.{step} --done DIR/r.{step} "+anySize, `
+	j := s.run("--watch DIR/r.{step} --done DIR/r.{step}"+cold+anySize, `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* $(cat r.*) >seen; exit; fi
 		for ((step = 1; ; step++)); do echo $step >new; mv new r.$step; rm -f r.$((step - 1)); for ((i = 0; i < step; i += 2)); do pause; done; [ ! -e fail ]; done`)
 	j.await("a save", func() bool {
@@ -134,7 +168,7 @@ func TestAProgramThatKeepsOnlyItsLastSet(t *testing.T) {
 func TestAHaltWaitsForProof(t *testing.T) {
 	s := newScripted(t)
 	s.gates("halted", "never")
-	j := s.run("--watch DIR/r.{step}", `echo 0 >r.0; echo 1 >r.1; echo 2 >r.2; gate halted; echo 3 >r.3; gate never`)
+	j := s.run("--watch DIR/r.{step}"+cold+"--check 2", `for step in 1 2 3; do echo a >r.$step; done; gate halted; echo a >r.4; gate never`)
 	s.awaitStep(j, 1)
 	halt(t, s.Cluster)
 	j.awaitMessage("stopping")
@@ -150,7 +184,7 @@ func TestMarkedSetsAreSavedAtOnceAndPruned(t *testing.T) {
 	for _, file := range []string{"r.1", "done.4"} {
 		require.NoError(t, os.WriteFile(s.path(file), []byte("1\n"), 0o600))
 	}
-	j := s.run("--watch DIR/r.{step} --done DIR/done.{step} --prune", `
+	j := s.run("--watch DIR/r.{step} --done DIR/done.{step} --prune --start-from 1", `
 		put() { echo $1 >r.$1; : >done.$1; }
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP >>seen; put 5; exit; fi
 		echo $KEDGE_RESTORED_STEP >seen; put 2; gate second; put 3; echo x >r.4; gate third; exit 1`)
@@ -172,7 +206,7 @@ func TestASetOfDirectoriesComesBackByItsTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("first", "second", "pause")
-			j := s.run("--ranks 2 --watch DIR/p{rank}/{time} "+anySize, `
+			j := s.run("--ranks 2 --watch DIR/p{rank}/{time}"+cold+anySize, `
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP $KEDGE_RESTORED_SET p1/* $(cat p0/$KEDGE_RESTORED_SET/deep/U) >seen; exit; fi
 				save() { mkdir -p p{0,1}/$1/deep; printf '%-30s' at$1 | tee p{0,1}/$1/deep/U; }
 				set -- `+strings.Join(times[:], " ")+`
@@ -191,7 +225,7 @@ func TestASetOfDirectoriesComesBackByItsTime(t *testing.T) {
 func TestOneNameIsSavedOnlyIfRenamedIntoPlace(t *testing.T) {
 	s := newScripted(t)
 	s.gates("saved", "never")
-	j := s.run("--watch DIR/state", `
+	j := s.run("--watch DIR/state"+cold+"--check 6", `
 		if [ $KEDGE_LAUNCH = 2 ]; then cp state seen; exit; fi
 		echo whole >next; mv next state; gate saved; rm state; exit 1`)
 	s.awaitStep(j, 1)
@@ -208,7 +242,7 @@ func TestOneNameIsSavedOnlyIfRenamedIntoPlace(t *testing.T) {
 func TestALastSetIsSavedAndExportedWhole(t *testing.T) {
 	s := newScripted(t)
 	s.gates("named", "saved")
-	j := s.run("--ranks 2 --watch DIR/r.{step} "+anySize, `: >r_2020-01-31; gate named; seq 200000 >r.1; seq 100000 >r.2; gate saved`)
+	j := s.run("--ranks 2 --watch DIR/r.{step}"+cold+anySize, `: >r_2020-01-31; gate named; seq 200000 >r.1; seq 100000 >r.2; gate saved`)
 	j.awaitMessage("r_2020-01-31")
 	s.open(j, "named")
 	s.awaitStep(j, 1)
@@ -225,7 +259,7 @@ func TestALastSetIsSavedAndExportedWhole(t *testing.T) {
 func TestAJobThatDoesNotResumeIsEnded(t *testing.T) {
 	s := newScripted(t)
 	s.gates("never")
-	s.run("--watch DIR/r.{step}", `echo 2 >r.2`).wantExit(0)
+	s.run("--watch DIR/r.{step}"+cold+"--check 2", `echo 2 >r.2`).wantExit(0)
 	j := s.run("--watch DIR/r.{step}", `echo again >r.1; gate never`)
 	j.wantExit(70)
 	require.Contains(t, j.said(), "have its script start from $KEDGE_RESTORED_STEP")
@@ -249,7 +283,7 @@ func TestAnOutputIsCutByItsRecords(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("failing", "pause")
-			j := s.run("--watch DIR/r.{step} "+anySize+" --output DIR/log={step} "+c.flags, `
+			j := s.run("--watch DIR/r.{step}"+cold+anySize+" --output DIR/log={step} "+c.flags, `
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP >seen; seq $((KEDGE_RESTORED_STEP + 1)) 6 >>log; exit; fi
 				exec 5>>log; pause
 				for ((i = 1; i <= 6; i++)); do `+c.step+`; pause; done; gate failing; exit 1`)
@@ -270,7 +304,7 @@ func TestAnOutputIsCutByItsRecords(t *testing.T) {
 func TestAnOutputThatIsNoStreamIsRefusedAndLeftWhole(t *testing.T) {
 	s := newScripted(t)
 	s.gates("pause", "never")
-	j := s.run("--watch DIR/r.{step} "+anySize+" --output DIR/h.nc={step}", `for i in 1 2; do printf 'CDF\1' >>h.nc; pause; echo >r.$i; pause; done; gate never`)
+	j := s.run("--watch DIR/r.{step}"+cold+anySize+" --output DIR/h.nc={step}", `for i in 1 2; do printf 'CDF\1' >>h.nc; pause; echo >r.$i; pause; done; gate never`)
 	j.wantExit(70)
 	require.Contains(t, j.said(), "is a NetCDF or HDF5 file")
 	require.Equal(t, "CDF\x01CDF\x01", s.read("h.nc"))
@@ -280,7 +314,7 @@ func TestAFailureBeforeTheFirstSetStartsAlike(t *testing.T) {
 	s := newScripted(t)
 	require.NoError(t, os.WriteFile(s.path("r.5"), []byte("input"), 0o600))
 	require.NoError(t, os.WriteFile(s.path("a.out"), []byte("header\n"), 0o600))
-	j := s.run("--watch DIR/r.{step} --output DIR/*.out={step}", `
+	j := s.run("--watch DIR/r.{step} --output DIR/*.out={step} --start-from 5", `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* *.out $(cat a.out) >seen; exit; fi
 		echo 6 >>a.out; echo 6 >b.out; echo torn >r.6; exit 1`)
 	j.wantExit(0)

@@ -5,7 +5,7 @@ refused() {
   [ $? = 2 ] && grep -q -- "$1" <<<"$said" || wrong "${*:2} was not refused with the form to use: $said"
 }
 
-# ended_for_sizes ARGUMENT...: a job whose sets vary, and that has no --check, must end with 70 before any relaunch, and name that flag.
+# ended_for_sizes ARGUMENT...: a job whose sets vary, and whose --check is only a size, must end with 70 before any relaunch, and name that flag.
 # It runs on a copy of the script's files.
 ended_for_sizes() (
   mkdir -p "$T/unchecked/job"; cp "$T"/{await,model.sh} "$T/unchecked"

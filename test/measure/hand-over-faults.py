@@ -109,6 +109,7 @@ class Allocation:
         command += ["--ranks", str(ranks), "--node-wait", "60s", "--agent-log", f"{HOME}/{self.name}.agents", *flags]
         command += ["--agent", f"--listen {self.address}:0 --restore-wait 5s {agent_flags}"]
         command += [] if cells else ["--watch", "set.{step}", "--output", "rows={step} "]
+        command += [] if cells else ["--start-from", "none", "--check", 'test -s "$1"']
         self.process = subprocess.Popen(
             [*APART, *command, "--", f"{HOME}/model", str(cells), str(setup), str(pin_every)],
             stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,

@@ -18,7 +18,7 @@ func TestAWatchedSetThatDoesNotFitIsNotStaged(t *testing.T) {
 		until grep -q "the set 1" log; do sleep 0.1; done; echo small >r.3; kill $!`
 	dir := localtest.Dir(t)
 	cmd := testenv.Command(t, "sh", "-c", `echo $$ >"$0"; "$@" 2>log; echo "exit status $?"; cat log`, cgroup(t, "768M"),
-		localtest.Binary(t), "run", "--store", testenv.NewStore(t, dir, "store"), "--agent", "--dir "+filepath.Join(dir, "node"), "--watch", "r.{step}", "--check", `test -e "$1"`, "--", "sh", "-ec", program)
+		localtest.Binary(t), "run", "--store", testenv.NewStore(t, dir, "store"), "--agent", "--dir "+filepath.Join(dir, "node"), "--watch", "r.{step}", "--start-from", "none", "--check", `test -e "$1"`, "--", "sh", "-ec", program)
 	cmd.Dir = dir
 	said := testenv.Output(t, cmd)
 	assert.Contains(t, said, "exit status 0")

@@ -34,5 +34,6 @@ const writeSets = `
 func TestALoneRecordMustNotReadLikeItsSet(t *testing.T) {
 	t.Parallel()
 	const model = `write() { echo "$(($1 - 1)) is the rounded time of a later step" >>log; echo $1 >r_$1; }`
-	rehearse(t, t.TempDir(), nil, 20, `output "log" differs`, "--watch", "r_{step}", "--output", "log={step} ", "--output-flushed", "--", "sh", "-c", model+writeSets)
+	rehearse(t, t.TempDir(), nil, 20, `output "log" differs`, "--watch", "r_{step}", "--start-from", "none", "--check", `test -s "$1"`,
+		"--output", "log={step} ", "--output-flushed", "--", "sh", "-c", model+writeSets)
 }

@@ -75,7 +75,7 @@ func TestProgramsThatSaveNothing(t *testing.T) {
 
 func TestAWatchedModel(t *testing.T) {
 	t.Parallel()
-	args := []string{"--watch", "restart.{step}", "--check", `grep -q " " "$1"`, "--prune", "--", testenv.Path("test/rehearse/testdata/watched.sh")}
+	args := []string{"--watch", "restart.{step}", "--start-from", "none", "--check", `grep -q " " "$1"`, "--prune", "--", testenv.Path("test/rehearse/testdata/watched.sh")}
 	rehearse(t, t.TempDir(), nil, 0, "3 later checkpoints, up to step 6", args...)
 	rehearse(t, t.TempDir(), []string{"FLAW=counter"}, 20, `file "restart.4" differs at step 4`, args...)
 }
@@ -87,7 +87,7 @@ func TestAWatchedModelThatStartsAgain(t *testing.T) {
 		echo $n >new && mv new state
 		until [ "$(kedge list --json | grep -o '"step"' | wc -l)" -gt "$saved" ]; do sleep 0.05; done
 	done`
-	rehearse(t, t.TempDir(), nil, 20, "wrote an earlier one again", "--watch", "state", "--", "sh", "-c", model)
+	rehearse(t, t.TempDir(), nil, 20, "wrote an earlier one again", "--watch", "state", "--start-from", "none", "--check", "2", "--", "sh", "-c", model)
 }
 
 func TestTheDropIns(t *testing.T) {

@@ -24,7 +24,7 @@ func TestWatchedRanksDoNotOutliveAStalledSrun(t *testing.T) {
 	// The trap keeps the shell, at whose end the kernel would wake its stopped srun.
 	s.write("model.sh", `trap : TERM; kedge launch -- srun "$UNCHANGED" . $KEDGE_RESTORED_STEP 40`)
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=3", "--ntasks-per-node=2", "--wrap",
-		`kedge run --store checkpoints --watch 'part.{step}.{rank}' --watch 'whole.{step}' --check 'test -e "$1"' --output 'track={step} ' -- sh model.sh`)
+		`kedge run --store checkpoints --watch 'part.{step}.{rank}' --watch 'whole.{step}' --start-from none --check 'test -e "$1"' --output 'track={step} ' -- sh model.sh`)
 	s.awaitStep(10)
 	s.await("output past the checkpoint", func() bool { return strings.Contains(s.read("track"), "\n24 ") })
 	old := s.processes(`^` + os.Getenv("UNCHANGED"))

@@ -28,7 +28,8 @@ func TestWatchedModel(t *testing.T) {
 	s.write("model.sh", "#!/bin/sh\nexec kedge launch -- srun \"$UNCHANGED\" local/restart $KEDGE_RESTORED_STEP 90\n")
 	s.run("chmod", "+x", "model.sh")
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=4", "--ntasks-per-node=2", "--no-kill", "--wrap",
-		`kedge run --store checkpoints --spares 1 --max-failures 1 --fall-back 1 --watch 'local/restart/part.{step}.{rank}' --watch 'whole.{step}' --output 'track={step} ' -- ./model.sh`)
+		`kedge run --store checkpoints --spares 1 --max-failures 1 --fall-back 1 --watch 'local/restart/part.{step}.{rank}' --watch 'whole.{step}' --output 'track={step} ' `+
+			`--start-from none --check 'test -s "$1"' -- ./model.sh`)
 	pass := func(step int) { // a set is saved once the next is begun
 		s.awaitStep(step - 10)
 		require.NoError(t, os.Remove(s.path(fmt.Sprint("hold.", step))))

@@ -32,6 +32,7 @@ func watched(r *runner, habit string) {
 		own, shared = "/{rank}/{step}", "/{step}/whole"
 	}
 	words := []string{"run", "--dir", r.Dir, "--spares", "2", "--ranks", fmt.Sprint(r.ranks), "--output", track + "={step}", "--watch", ownFiles + own, "--watch", sharedFiles + shared}
+	words = append(words, "--start-from", "none", "--check", fmt.Sprint(r.ranks*(fields+1)*pieceBytes))
 	if habit == marks {
 		words = append(words, "--done", ownFiles+"/done.{step}.{rank}", "--prune")
 	}

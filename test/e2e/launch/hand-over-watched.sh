@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 unset KEDGE_SOCKET
 run_limit=280 run_flags=(--store "$S" --shell "$K local shell --dir $T/hosts" --ranks 1
-  --watch 'set.{step}' --output 'log={step} ' --take-over)
+  --watch 'set.{step}' --start-from none --check 9 --output 'log={step} ' --take-over)
 cat >model <<'M'
 #!/bin/bash
 step=$KEDGE_RESTORED_STEP

@@ -12,7 +12,7 @@ while [ $step -lt 8 ]; do step=$((step + 1)); sleep 0.4; echo $step > restart.$s
 M
 look() { stat -c 'mode %a, %s bytes, time %y' ../data/forcing | cut -c1-36; }
 before=$(look)
-timeout -k 10 240 "$K" rehearse --watch 'restart.{step}' -- sh model.sh; rc=$?
+timeout -k 10 240 "$K" rehearse --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- sh model.sh; rc=$?
 case $rc in 0|22) ;; *) no_setup "rehearse exited with $rc"; esac
 [ "$(look)" = "$before" ] && right "the real file is unchanged"
 wrong "the real file had $before, and now has $(look)"

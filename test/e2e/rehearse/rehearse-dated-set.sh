@@ -10,6 +10,6 @@ cat > model.sh <<'M'
 for s in 1 2 3 4 5 6; do { [ -n "$CONTROL" ] || date +%s%N; echo "step $s"; } > new; mv new state.cpt; sleep 0.7; done
 echo 42 > result
 M
-timeout -k 10 240 "$K" rehearse --watch state.cpt $([ -n "$CONTROL" ] || echo --ignore state.cpt) --compare result -- sh model.sh >../log 2>&1; rc=$?; tail -12 ../log | cut -c1-250
+timeout -k 10 240 "$K" rehearse --watch state.cpt --start-from none --check 'test -s "$1"' $([ -n "$CONTROL" ] || echo --ignore state.cpt) --compare result -- sh model.sh >../log 2>&1; rc=$?; tail -12 ../log | cut -c1-250
 case $rc in 0) wrong "a program that never reads its restart file was called exact" ;; 21) wrong "the ignored file made it irreproducible" ;; 20|22) right "the verdict is $rc" ;; esac
 no_setup "exit $rc"

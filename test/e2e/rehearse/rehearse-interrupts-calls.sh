@@ -22,7 +22,7 @@ while step < 8:
     if step > 2:
         os.system(f'"$HERE/../watch/await_step.py" {step - 1}')
 M
-PATH=$T/bin:$PATH timeout -k 10 240 "$K" rehearse --watch 'restart.{step}' -- python3 model.py; rc=$?
+PATH=$T/bin:$PATH timeout -k 10 240 "$K" rehearse --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- python3 model.py; rc=$?
 [ $rc = 0 ] && right "the restart is exact"
 grep -rqs InterruptedError . || no_setup "rehearse exited with $rc"
 wrong "status $rc for a job that is right"

@@ -14,7 +14,7 @@ while [ $step -lt 8 ]; do
 done
 echo $x > result
 M
-timeout -k 10 240 "$K" rehearse --watch 'restart.{step}' --compare result -- sh model.sh >../log 2>&1; rc=$?
+timeout -k 10 240 "$K" rehearse --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --compare result -- sh model.sh >../log 2>&1; rc=$?
 cat ../log
 case $rc in
 0) wrong "$(tail -1 ../log)";;

@@ -15,7 +15,7 @@ while [ $step -lt $1 ]; do
   if [ $((step % 10)) = 0 ]; then echo $x > restart.$step; fi
 done
 M
-timeout -k 10 240 "$K" rehearse --watch 'restart.{step}' --compare history -- sh model.sh $([ -n "$CONTROL" ] && echo 80 || echo 30) >../log 2>&1; rc=$?
+timeout -k 10 240 "$K" rehearse --watch 'restart.{step}' --start-from none --check 7 --compare history -- sh model.sh $([ -n "$CONTROL" ] && echo 80 || echo 30) >../log 2>&1; rc=$?
 cat ../log
 [ $rc = 22 ] && [ -n "$CONTROL" ] && wrong "no verdict on a restart that can be judged"
 case $rc in

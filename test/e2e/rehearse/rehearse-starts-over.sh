@@ -8,7 +8,7 @@ cat > model.sh <<'M'
 x=1
 for step in $(seq 10 10 120); do sleep 0.6; x=$(((x * 31 + step) % 900000 + 100000)); echo $x > restart.$step; [ $step -lt 30 ] || "$HERE/../watch/await_step.py" $((step - 10)); done
 M
-timeout -k 10 240 "$K" rehearse --checkpoints $([ -n "$CONTROL" ] && echo 4 || echo 2) --watch 'restart.{step}' -- sh model.sh >../log 2>&1; rc=$?
+timeout -k 10 240 "$K" rehearse --checkpoints $([ -n "$CONTROL" ] && echo 4 || echo 2) --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- sh model.sh >../log 2>&1; rc=$?
 cat ../log
 [ $rc = 22 ] && [ -n "$CONTROL" ] && wrong "no verdict on a restart that can be judged"
 case $rc in

@@ -15,7 +15,7 @@ if [ -e rpointer ]; then name=$(cat rpointer); step=${name#restart.}; x=$(cat "$
 echo $((x + 1)) >restart.$((step + 10)); echo restart.$((step + 10)) >rpointer; echo $((x + 1)) >result
 M
 run() { timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --max-failures 1 "$@"; }
-right=(--watch 'restart.{step}') first=(--watch 'restart_{step}')
+right=(--watch 'restart.{step}' --start-from 100) first=(--watch 'restart_{step}' --start-from none --check 5)
 [ -z "$CONTROL" ] || first=("${right[@]}")
 run "${first[@]}" -- false; [ $? = 70 ] || exit 2
 run "${right[@]}" -- sh ../model.sh; rc=$?

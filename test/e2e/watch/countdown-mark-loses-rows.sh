@@ -10,7 +10,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 16); do
   [ $step != 12 ] || [ -e ../crashed ] || { sh ../await 8; touch ../crashed; exit 1; }
 done
 SH
-run --watch 'r.{step}' --output "rows=${CONTROL:+* at }{step}" -- sh ../model >"$T/log" 2>&1; status=$?; cat "$T/log"
+run --watch 'r.{step}' --start-from none --check 'test -s "$1"' --output "rows=${CONTROL:+* at }{step}" -- sh ../model >"$T/log" 2>&1; status=$?; cat "$T/log"
 ! control && [ "$status $(steps durable)" = "70 " ] && grep -q 'fall back' "$T/log" && right "refused, with nothing saved"
 [ $status = 0 ] && cmp <(cut -d ' ' -f 4 rows) <(seq 16) && right "each row comes once"
 wrong "status $status, with the steps $(cut -d ' ' -f 4 rows | xargs)"

@@ -11,7 +11,7 @@ done
 sh ../await 2; exit 1
 M
 [ -z "$CONTROL" ] || mkdir forcing
-run --watch 'restart.{step}' -- sh ../model.sh >../log 2>&1; cat ../log
+run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; cat ../log
 grep -qs state ../restored || no_setup "there was no relaunch"
 grep -q forcing ../restored && right "the link is there"
 wrong "the restored set has only: $(xargs <../restored)"

@@ -12,7 +12,7 @@ def fill():
     if last: os.pwrite(last, b"%08d" % total, 8); os.close(last)
 for step in range(step + 1, 7):
     if first and step == 4:
-        subprocess.run(["sh", "../await", "2"], check=True)
+        subprocess.run(["sh", "../await", "1"], check=True)
         if os.environ.get("CONTROL"): os.kill(os.getpid(), 9)
     os.makedirs(os.path.dirname(name(step)), exist_ok=True)
     new = os.open(name(step), os.O_WRONLY | os.O_CREAT)
@@ -25,7 +25,7 @@ print(total, file=open("result", "w"))
 M
 for pattern in './r.{step}' 'r.{step}/state'; do
   input=${pattern/'{step}'/0}; mkdir -p "$(dirname "$input")"; printf %016d 100 >"$input"
-  run --watch "$pattern" -- sh -c 'python3 ../model.py "$0" || { [ -n "$CONTROL" ] || sh ../await 3; false; }' "$pattern" >../log 2>&1; status=$?
+  run --watch "$pattern" --start-from 0 -- sh -c 'python3 ../model.py "$0" || { [ -n "$CONTROL" ] || { sh ../await 2; timeout 5 sh ../await 3; }; false; }' "$pattern" >../log 2>&1; status=$?
   cat ../log
   [ "$status $(cat result)" = "0 121" ] || wrong "$pattern: exit $status with the sum $(cat result), not 121"
   grep -q 'resumed from' ../log || wrong "$pattern: nothing was saved before the death"

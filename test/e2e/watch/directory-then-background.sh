@@ -10,11 +10,11 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 6); do
   { sleep 0.4; seq 5000 >restart.$step/state; } &
   [ -z "$CONTROL" ] || wait
   sleep 0.2
-  [ $KEDGE_LAUNCH$step != 14 ] || { wait; sh ../await 3; exit 1; }
+  [ $KEDGE_LAUNCH$step != 14 ] || { wait; sh ../await 2; exit 1; }
 done
 wait
 M
-run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --start-from none --check 23893 --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'launch 2' ../log || no_setup "there was no relaunch"
 [ "$(xargs <out.txt)" = "1 2 3 4 5 6" ] && right "each step is there once, with status $rc"
 wrong "status $rc, and the output has $(xargs <out.txt)"

@@ -11,7 +11,7 @@ put 1 a b c d; put 2 a b c d
 if [ -n "$CONTROL" ]; then put 3 a b c; put 4 a b c; else put 3 a; put 4 a b c; put 3 b; put 3 c; fi
 put 5 a b c; sh ../await 2; exit 1
 M
-run --watch 'restart.{step}.*' -- sh ../model.sh; rc=$?
+run --watch 'restart.{step}.*' --start-from none --check 28 -- sh ../model.sh; rc=$?
 [ -e ../restored ] || no_setup "status $rc"
 read step files < ../restored
 [ $step = 2 ] && right "the relaunch got the whole set 2"

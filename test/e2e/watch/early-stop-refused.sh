@@ -14,7 +14,7 @@ while [ $step -lt 40 ]; do
   if [ $((step % 10)) = 0 ]; then sleep 0.05; echo "state $step" > restart.$step; fi
 done
 M
-cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --stop-wait 1s --watch 'restart.{step}' --output 'out.txt={step}' -- sh model.sh)
+cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --stop-wait 1s --watch 'restart.{step}' --start-from none --check 9 --output 'out.txt={step}' -- sh model.sh)
 LONG_STEP=$([ -n "$CONTROL" ] && echo 35 || echo 15) "${cmd[@]}" >log 2>&1 & first=$!
 for _ in $(seq 1200); do [ -e busy ] && break; sleep 0.1; done
 kill -TERM $first; wait $first; rc=$?

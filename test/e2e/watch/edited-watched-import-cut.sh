@@ -14,7 +14,7 @@ printf '%d %d' $((step + 1)) "$depth" >new; mv new state.cpt
 M
 chmod +x model.sh; mkdir first second; new_store first.store; new_store second.store
 run() { (cd "$1" && timeout -k 5 110 "$K" run --store "$T/$1.store" --agent "--dir $T/disk" "${@:2}") >log 2>&1; }
-run first --watch state.cpt -- ../model.sh && "$K" export --store first.store out || no_setup "$(cat log)"
+run first --watch state.cpt --start-from none --check 5 -- ../model.sh && "$K" export --store first.store out || no_setup "$(cat log)"
 depth=12500; [ -z "$CONTROL" ] || depth=125
 sed -i "s/100/$depth/" out/rank0/files/state.cpt && grep -q $depth out/rank0/files/state.cpt || no_setup "no edit"
 run second -- "$K" import --edited ../out || right "the import is refused: $(cat log)"

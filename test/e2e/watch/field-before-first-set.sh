@@ -14,11 +14,11 @@ while [ $step -lt 10 ]; do
 done
 M
 if ! control; then
-  run --watch 'set.{step}' -- sh ../model.sh waits >../log 2>&1; rc=$?; cat ../log
+  run --watch 'set.{step}' --start-from 0 -- sh ../model.sh waits >../log 2>&1; rc=$?; cat ../log
   [ $rc = 70 ] && [ -z "$(steps durable)" ] || wrong "with a pattern that names the plots, status $rc, and the steps $(steps durable) are saved"
   rm -r set.[1-9]
 fi
-run --watch 'set.{step}/state' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'set.{step}/state' --start-from 0 -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && [ -e set.10/state ] && right "the job finished"
 wrong "exit $rc after one crash"

@@ -23,7 +23,7 @@ echo $sum >result
 M
 ice=ice_v2.nc; [ -z "$CONTROL" ] || ice=ice_v9.nc
 echo 3 >$ice; echo $ice >rpointer.ice; touch -d yesterday ./*
-run --no-retry 9 --watch 'restart.{step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --no-retry 9 --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from.*step 4' ../log || no_setup "there was no relaunch from step 4"
 grep -q 'exit status 9' ../log && no_setup "a set was not saved"
 [ $rc = 0 ] && [ "$(cat result)" = 18 ] && right "it is exact"

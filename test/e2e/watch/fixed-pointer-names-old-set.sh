@@ -21,7 +21,7 @@ done
 echo $sum >result
 M
 echo 3 >ocn.r.1999-12-31.nc; echo ocn.r.1999-12-31.nc >rpointer.ice; touch -d yesterday ./*
-run --no-retry 9 --watch 'ocn.r.{time}.nc' --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --no-retry 9 --watch 'ocn.r.{time}.nc' --start-from 1999-12-31 --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ -n "$CONTROL" ] || grep -q 'resumed from' ../log || no_setup "there was no relaunch"
 grep -q 'exit status 9' ../log && no_setup "a set was not saved"
 [ $rc = 0 ] && [ "$(cat result)" = 15 ] && right "it is exact"

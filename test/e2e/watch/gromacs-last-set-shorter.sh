@@ -18,7 +18,7 @@ for steps in 200 200 200 $([ -n "$CONTROL" ] && echo 200 || echo 450); do
   sets=$((sets + 1))
 done
 M
-run --watch state.cpt -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
+run --watch state.cpt --start-from none --check gromacs -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ -n "$CONTROL" ] || [ "$(wc -c <state.cpt)" -lt $(($(wc -c <state_prev.cpt) - 64)) ] || no_setup "the last file is no shorter"
 "$K" export --store "$T/store" ../out || no_setup "no export"

@@ -16,7 +16,7 @@ for sets in 0 1 2 3; do
     gmx mdrun -nt 1 -pin off -cpi state.cpt -nsteps $(echo 60 20 20 100 | cut -d" " -f$((sets + 1))) >>../made 2>&1 || exit 1
 done
 M
-run --watch state.cpt -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; wc -c ./*.cpt
+run --watch state.cpt --start-from none --check gromacs -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; wc -c ./*.cpt
 [ $rc = 124 ] && no_setup "timed out"
 [ -n "$CONTROL" ] || grep -q INJECTED ../trace || no_setup "no write failed"
 ! grep -q "ended with exit status" ../log || no_setup "GROMACS noticed the errors"

@@ -12,7 +12,7 @@ export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 packages lammps
 printf '%s\n' 'units lj' 'lattice fcc 0.8442' 'region box block 0 5 0 5 0 5' 'create_box 1 box' 'create_atoms 1 box' 'mass 1 1.0' \
   'velocity all create 3.0 1' 'pair_style lj/cut 2.5' 'pair_coeff 1 1 1.0 1.0 2.5' 'fix 1 all nve' 'restart 1000 restart.*' 'run 3000' >deck
-run() { timeout 240 kedge run --store checkpoints --agent "--dir $T/node" --watch 'restart.{step}' -- mpirun -n 1 lmp -screen none 2>log; }
+run() { timeout 240 kedge run --store checkpoints --agent "--dir $T/node" --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- mpirun -n 1 lmp -screen none 2>log; }
 if [ -n "$CONTROL" ]; then run <deck; else cat deck | run; fi # since bash 5.1, and in dash, a here-document is such a pipe
 status=$?
 cat log

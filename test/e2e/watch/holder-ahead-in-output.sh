@@ -29,7 +29,7 @@ for step in range(start + 1, 8):
         time.sleep(0.5); save(step); os.mkdir(turn); after(f"restart.{step}.1")
     if first and step == 5: time.sleep(2); os._exit(1)
 M
-run --ranks 2 --watch 'restart.{step}.{rank}' --output 'log.txt={step}' --output-flushed -- python3 model.py >log 2>&1; rc=$?; cat log
+run --ranks 2 --watch 'restart.{step}.{rank}' --start-from none --check 10 --output 'log.txt={step}' --output-flushed -- python3 model.py >log 2>&1; rc=$?; cat log
 [ $rc = 0 ] || no_setup "status $rc"
 [ -z "$CONTROL" ] || compgen -G 'from.[1-4]' || wrong "no set was saved"
 [ "$(xargs <log.txt)" = "1 2 3 4 5 6 7" ] && right "each step is there once"

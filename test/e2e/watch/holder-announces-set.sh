@@ -24,9 +24,9 @@ for step in range(start + 1, 9):
         if not os.environ.get("CONTROL"): print(step, file=log, flush=True); time.sleep(0.02)
         print(file=go, flush=True); back.readline()
         f.write("state")
-    if first and step == 6: time.sleep(2); os.system(f"sh await {step - 1}"); os._exit(1)
+    if first and step == 6: time.sleep(2); os.system(f"sh await {step - 2}"); os._exit(1)
 M
-run --ranks 2 --watch 'restart.{step}.{rank}' --output 'log.txt={step}' --output-flushed -- python3 model.py >log 2>&1; rc=$?; cat log
+run --ranks 2 --watch 'restart.{step}.{rank}' --start-from none --check 10 --output 'log.txt={step}' --output-flushed -- python3 model.py >log 2>&1; rc=$?; cat log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && [ "$(cat started)" -gt 0 ] && [ "$(xargs <log.txt)" = "$(seq 8 | xargs)" ] && right "the job resumed from step $(cat started)"
 wrong "status $rc, and the last launch started from step $(cat started)"

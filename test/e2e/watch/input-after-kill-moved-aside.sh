@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2 --plain-store
 mkdir job; cd job || exit 2
-run() { timeout -k 10 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'restart.{step}' -- sh -c "$1"; }
+run() { timeout -k 10 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'restart.{step}' --start-from "${2:-none}" --check 5 -- sh -c "$1"; }
 # The program kills the watcher of this cluster, which lives for as long as the program does. It may be ended at once for that.
 cat >../killer.sh <<'M'
 for p in /proc/[0-9]*; do
@@ -19,6 +19,6 @@ run 'sh ../killer.sh; false'; [ $? = 70 ] && [ -e ../killed ] || exit 2
 sleep 4; echo 7000 >restart.100
 model='x=$(cat restart.100 || echo 0); echo $((x + 1)) >restart.110; echo $((x + 1)) >result'
 run "$model" 2>../log; rc=$?; cat ../log
-if [ $rc != 0 ] && [ ! -e result ] && note=$(grep -om1 '\.kedge-first[-0-9a-f]*\.json' ../log); then rm "$note"; run "$model"; rc=$?; fi
+if [ $rc != 0 ] && [ ! -e result ] && grep -q -- --start-from ../log; then run "$model" 100; rc=$?; fi
 [ "$rc $(cat result)" = "0 7001" ] && { echo "RIGHT: the job went on from its input"; exit 0; }
 echo "WRONG: exit $rc with the result $(cat result), not 7001; moved aside: $(echo kedge-aside-*/*)"; exit 1

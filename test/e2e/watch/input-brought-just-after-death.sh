@@ -3,7 +3,7 @@
 # Wrong: the input is taken for that launch's work and set aside, so the job starts cold and ends with 0.
 # Right: the program starts from restart.100, or Kedge refuses and moves nothing. With CONTROL=1 the end is noted.
 . "$(dirname "$0")/../../lib/lib.sh" run
-watch() { run --max-failures 1 --watch 'restart.{step}' -- sh -c "$1"; }
+watch() { run --max-failures 1 --watch 'restart.{step}' --start-from none --check 5 -- sh -c "$1"; }
 echo 7000 >../restart.100
 watch false; [ $? = 70 ] || no_setup "the first launch did not fail"
 mv ../restart.100 .

@@ -11,7 +11,7 @@ for step in 1 2 3 4; do sleep 0.3; mkdir set.$step; echo "state $step" > set.$st
 sh ../await 3
 exit 1
 M
-run --watch 'set.{step}' --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; cat ../log
+run --watch 'set.{step}' --start-from 0 --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; cat ../log
 [ -e ../restored ] || no_setup "there was no relaunch"
 [ "$(cat ../restored)" -gt 0 ] && right "the job resumed from step $(cat ../restored)"
 wrong "the job started over after four whole sets"

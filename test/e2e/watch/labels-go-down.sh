@@ -15,7 +15,7 @@ done
 echo "the last set is $label"
 M
 export FORMAT=%m-%d-%Y; [ -n "$CONTROL" ] && FORMAT=%Y-%m-%d
-run() { timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{time}' -- "$@"; }
+run() { timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{time}' --start-from none --check 20 -- "$@"; }
 run sh ../model.sh >../log 2>&1; rc=$?
 cat ../log
 [ $rc = 124 ] && exit 2

@@ -22,7 +22,7 @@ echo ice.r.2000-01-0$day.nc >rpointer.ice
 echo $ocn $ice >result
 M
 for c in ocn ice; do echo 1 101 >$c.input; echo $c.input >rpointer.$c; done; touch -d yesterday ./*
-run --watch '*.r.{time}.nc' --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch '*.r.{time}.nc' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ -n "$CONTROL" ] || grep -q 'launch 2' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(cat result)" = "105 105" ] && right "it is exact"
 wrong "status $rc, and the result is $(cat result), not 105 105"

@@ -17,7 +17,7 @@ if "$(step) > 10 && ${from} == 0" then "shell sh ../await $(step-10)"
 if "$(step) == 90 && ${from} == 0" then "quit 9"
 if "$(step) < 100" then "jump SELF again"
 M
-run --watch 'restart.{step}' --check 'tail -c 16 "$1" | grep -q "LammpS RestartT"' -- sh -c "echo \$KEDGE_RESTORED_STEP >../from; lmp -in in -screen none -var from \$KEDGE_RESTORED_STEP -var few $([ -n "$CONTROL" ] && echo 0 || echo 20)" >../log 2>&1 </dev/null; rc=$?; cat ../log
+run --watch 'restart.{step}' --start-from none --check 'tail -c 16 "$1" | grep -q "LammpS RestartT"' -- sh -c "echo \$KEDGE_RESTORED_STEP >../from; lmp -in in -screen none -var from \$KEDGE_RESTORED_STEP -var few $([ -n "$CONTROL" ] && echo 0 || echo 20)" >../log 2>&1 </dev/null; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && [ -e restart.100 ] && [ "$(cat ../from)" -gt 40 ] && right "the job finished from step $(cat ../from)"
 [ -e restart.80 ] || no_setup "LAMMPS did not run"

@@ -16,7 +16,7 @@ variable set loop 5
 label again
 run 1
 write_restart restart.${set}
-if "${set} > 1" then "shell sh ../await $(v_set-1)"
+if "${set} > 2" then "shell sh ../await $(v_set-2)"
 next set
 jump SELF again
 M
@@ -24,7 +24,8 @@ cat >../model.sh <<'M'
 strace -o ../trace -P "$PWD/restart.5" -e trace=write -e inject=write:error=ENOSPC:when=$([ -n "$CONTROL" ] && echo 999 || echo 2) lmp -in in.melt -log none >../lammps 2>&1
 echo "LAMMPS has ended"
 M
-run --watch 'restart.{step}' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; tail -2 ../lammps; wc -c restart.*
+mkdir ../plain; sed /await/d in.melt >../plain/in.melt; (cd ../plain && lmp -in in.melt -screen none) || no_setup "LAMMPS did not run"
+run --watch 'restart.{step}' --start-from none --check "$(wc -c <../plain/restart.1)" -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; tail -2 ../lammps; wc -c restart.*
 [ $rc = 124 ] && no_setup "timed out"
 [ -n "$CONTROL" ] || grep -q 'I/O error' ../lammps || no_setup "no write failed"
 "$K" export --store "$T/store" ../out || no_setup "no export"

@@ -19,9 +19,9 @@ for step in range(start + 1, 11):
     with open("log.txt", "a") as f: print(step, file=f)
     time.sleep(0.02)
     save(step, logger)
-    if first and step == 8: time.sleep(2); os.system(f"sh await {step - 1}"); os._exit(1)
+    if first and step == 8: time.sleep(2); os.system(f"sh await {step - 2}"); os._exit(1)
 M
-run --watch 'restart.{step}.{rank}' --output 'log.txt={step}' -- python3 model.py >log 2>&1; rc=$?; cat log
+run --watch 'restart.{step}.{rank}' --start-from none --check 10 --output 'log.txt={step}' -- python3 model.py >log 2>&1; rc=$?; cat log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && [ "$(cat started)" -gt 0 ] && [ "$(xargs <log.txt)" = "$(seq 10 | xargs)" ] && right "the job resumed from step $(cat started)"
 wrong "status $rc, and the last launch started from step $(cat started)"

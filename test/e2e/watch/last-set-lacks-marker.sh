@@ -10,7 +10,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 6); do
   rm -f restart.$step/busy
 done
 M
-run --watch 'restart.{step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --start-from none --check 23893 -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ -e restart.6/state ] || no_setup "the program did not finish"
 [ $rc = 0 ] && right "the job finished"
 wrong "status $rc, though each set is whole"

@@ -17,8 +17,9 @@ write_restart restart.*
 shell sleep 1
 if "$(step) < 50" then "jump SELF again"
 M
-job() { run --watch 'restart.{step}' "$@" -- sh -c "lmp -in in -screen none -var from \$KEDGE_RESTORED_STEP -var few $([ -n "$CONTROL" ] && echo 0 || echo 20)" >../log 2>&1; rc=$?; cat ../log; }
-job
+job() { run --watch 'restart.{step}' --start-from none "$@" -- sh -c "lmp -in in -screen none -var from \$KEDGE_RESTORED_STEP -var few $([ -n "$CONTROL" ] && echo 0 || echo 20)" >../log 2>&1; rc=$?; cat ../log; }
+mkdir ../plain; sed /sleep/d in >../plain/in; (cd ../plain && lmp -in in -screen none -var from 0 -var few 0) || no_setup "LAMMPS did not run"
+job --check "$(wc -c <../plain/restart.10)"
 [ -e restart.50 ] || no_setup "LAMMPS did not finish"
 if [ $rc = 70 ]; then
   grep -q "give --check" ../log || wrong "the log names no way on"

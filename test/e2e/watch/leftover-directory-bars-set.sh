@@ -11,7 +11,7 @@ mkdir -p new; echo $step >new/state; sleep 0.1
 [ $KEDGE_LAUNCH$step != 12 ] || { [ -z "$CONTROL" ] || rm new/state; exit 1; }
 mv new restart.$step
 M
-job() { run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >>../log 2>&1; rc=$?; }
+job() { run --watch 'restart.{step}' --start-from none --check 2 --output 'out.txt={step}' -- sh ../model.sh >>../log 2>&1; rc=$?; }
 job; [ $rc != 0 ] || job; cat ../log
 grep -q 'launch 2' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(xargs <out.txt)" = "1 2" ] && right "the job finished"

@@ -11,7 +11,7 @@ for step in $(seq $((last + 1)) 3); do
   echo $step >state.tmp; mv state.tmp state.$step; sleep 1
 done
 M
-run --watch 'state.{step}' --done 'state.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'state.{step}' --start-from none --check 2 --done 'state.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from.*step 2' ../log || no_setup "there was no relaunch from step 2"
 [ $rc = 0 ] && [ "$(xargs <out.txt)" = "1 2 3" ] && right "the job finished"
 wrong "status $rc, and the output has $(xargs <out.txt)"

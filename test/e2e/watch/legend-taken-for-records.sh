@@ -14,7 +14,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP * 8 + 1)) 32); do
   [ $step != 24 ] || [ -e ../crashed ] || { sh ../await 2; touch ../crashed; exit 1; }
 done
 SH
-run --watch 'restart_{time}' --output 'rows={time} ' -- sh ../model >"$T/log" 2>&1 || wrong "status $?: $(cat "$T/log")"
+run --watch 'restart_{time}' --start-from none --check 'test -s "$1"' --output 'rows={time} ' -- sh ../model >"$T/log" 2>&1 || wrong "status $?: $(cat "$T/log")"
 grep -q 'resumed from .*(step 2)' "$T/log" || no_setup "the job did not resume from 1.6"
 cmp <(head -3 rows) ../legend && cmp <(tail -n +4 rows | cut -d ' ' -f 2) <(seq -f -%g.5 32) && right "the legend and each row come once"
 wrong "the output is: $(xargs <rows)"

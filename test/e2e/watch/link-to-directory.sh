@@ -12,7 +12,7 @@ for step in 10 20 30; do
   sleep 1; mkdir set.$step; echo "state $step" > set.$step/state; ln -s set.$step${CONTROL:+/state} new; mv -T new latest
 done
 M
-run() { timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch latest -- "$@"; }
+run() { timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch latest --start-from none --check 9 -- "$@"; }
 cd job; run sh ../model.sh >../log 2>&1; rc=$?
 cat ../log
 [ $rc = 124 ] && exit 2

@@ -17,7 +17,7 @@ while step < 22:
     if step % 5 == 0:
         with open(f"restart.{step}", "w") as f: f.write("%09d" % step)
 M
-timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' --output 'out.txt={step}' -- python3 ../model.py >../log 2>&1; rc=$?
+timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' --start-from none --check 9 --output 'out.txt={step}' -- python3 ../model.py >../log 2>&1; rc=$?
 cut -c1-200 ../log
 [ $rc = 124 ] && exit 2
 [ $rc = 70 ] && grep -q 'not saved' ../log && ! grep -q 'resumed from' ../log && { echo "RIGHT: no set was saved with lines in the buffer"; exit 0; }

@@ -18,7 +18,7 @@ while [ $step -lt 10 ]; do
 done
 publish
 M
-run --watch 'restart.{step}' --check 'test -s "$1"' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && [ "$(xargs < out.txt)" = "$(seq 10 | xargs)" ] || wrong "exit $rc, and out.txt has $(xargs < out.txt)"
 [ -n "$CONTROL" ] && grep -q 'it grew while' ../log && wrong "a set that the model waited for was refused"

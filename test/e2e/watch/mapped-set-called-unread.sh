@@ -23,7 +23,7 @@ while step < 12:
 with open("result", "w") as f:
     f.write(str(x))
 M
-timeout -k 10 240 "$K" rehearse --watch state.cpt --compare result -- python3 model.py >../log 2>&1; rc=$?
+timeout -k 10 240 "$K" rehearse --watch state.cpt --start-from none --check 10 --compare result -- python3 model.py >../log 2>&1; rc=$?
 cat ../log
 [ $rc = 0 ] && { echo "RIGHT: the restart is exact"; exit 0; }
 grep -q 'not seen to read' ../log && { echo "WRONG: status $rc for a program that reads its restart file"; exit 1; }

@@ -11,7 +11,7 @@ for month in $(seq 0 14); do
 done
 M
 export SEPARATOR=.; [ -n "$CONTROL" ] && SEPARATOR=-
-run --watch 'ocn.{time}.nc' -- sh ../model.sh >../log 2>&1; rc=$?; tail -3 ../log
+run --watch 'ocn.{time}.nc' --start-from none --check 17 -- sh ../model.sh >../log 2>&1; rc=$?; tail -3 ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && right "the job finished"
 wrong "the job was ended with status $rc"

@@ -9,10 +9,10 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 5); do
   [ -n "$CONTROL" ] || mkdir -p restart.$step
   sleep 0.3; echo $step >>out.txt; sleep 0.3
   mkdir -p restart.$step; echo $step >restart.$step/state; sleep 0.3
-  [ $KEDGE_LAUNCH$step != 14 ] || { sh ../await 3; exit 1; }
+  [ $KEDGE_LAUNCH$step != 14 ] || { sh ../await 2; exit 1; }
 done
 M
-run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --start-from none --check 2 --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'launch 2' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && grep -q 'resumed from' ../log && [ "$(xargs <out.txt)" = "1 2 3 4 5" ] && right "it resumed, and each step is there once"
 wrong "status $rc, $(grep -c 'is not saved' ../log) sets were not saved, and the output has $(xargs <out.txt)"

@@ -19,7 +19,7 @@ for step in range(start + 1, 7):
     if first and step == 4: os._exit(1)
 M
 a=1 b=2; [ -z "$CONTROL" ] || a=A b=B
-run --watch 'restart.{step}.{rank}' --output 'probe*.txt={step}' -- python3 model.py $a $b >log 2>&1; rc=$?; cat log
+run --watch 'restart.{step}.{rank}' --start-from none --check 15 --output 'probe*.txt={step}' -- python3 model.py $a $b >log 2>&1; rc=$?; cat log
 [ $rc = 124 ] && no_setup "timed out"
 [ "$rc $(cat probe$a.txt probe$b.txt | xargs)" = "0 $(echo {1..6} {1..6})" ] && right "each step is there once"
 wrong "status $rc, and the outputs have $(xargs <probe$a.txt)"

@@ -19,7 +19,7 @@ done
 echo $sum >result
 M
 for dir in ckptA ckptB; do mkdir $dir; echo 3 >$dir/$SETTINGS; touch -d yesterday $dir/$SETTINGS; done
-run --no-retry 9 --watch 'ckpt?/fort.20.{step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --no-retry 9 --watch 'ckpt?/fort.20.{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from.*step 6' ../log || no_setup "there was no relaunch from step 6"
 [ $rc = 0 ] && [ "$(cat result)" = 27 ] && right "it is exact"
 wrong "status $rc, and the result is $(cat result), not 27"

@@ -6,10 +6,10 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 for step in 1 2 3 4 5 6; do sleep 0.3; mkdir set.$step; echo "phase 1, step $step" > set.$step/state; done
-sh ../await 5 && touch ../saved
+sh ../await 4 && touch ../saved
 for step in 1 2 3; do sleep 0.3; echo "phase 2, step $step" > set.$step/${CONTROL:+plot-of-}state; done
 M
-run --watch 'set.{step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'set.{step}' --start-from none --check 16 -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ -e ../saved ] || no_setup "the first phase was not saved"
 [ -n "$CONTROL" ] && [ $rc = 0 ] && right "the job finished"
 [ -z "$CONTROL" ] && [ $rc = 70 ] && grep -q 'set.3/state is not saved' ../log && right "the job says that its last set is not saved"

@@ -4,12 +4,12 @@
 # Right: status 0. CONTROL=1 gives the packed files other names.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
-for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 5); do sleep 0.3; mkdir set.$step; echo "step $step" > set.$step/state; done
+for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 6); do sleep 0.3; mkdir set.$step; echo "step $step" > set.$step/state; done
 sh ../await "[45]" && touch ../saved
 sleep 0.3
 for old in set.[123]; do gzip < $old/state > $old/packed; [ -n "$CONTROL" ] || mv $old/packed $old/state; done
 M
-job() { run --watch 'set.{step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log; }
+job() { run --watch 'set.{step}' --start-from none --check 7 -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log; }
 job
 [ -e ../saved ] || no_setup "no set was saved"
 [ $rc = 0 ] && right "the job finished"

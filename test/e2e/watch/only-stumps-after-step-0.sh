@@ -5,14 +5,14 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 [ $KEDGE_LAUNCH = 1 ] || { echo $KEDGE_RESTORED_STEP $(cat restart.$KEDGE_RESTORED_STEP | wc -c) > ../restored; exit 0; }
-for step in 0 1 2 3 4; do
+for step in 0 1 2 3 4 5; do
   bytes=40000; [ $step != 0 ] && [ -z "$CONTROL" ] || bytes=100000
   echo $step >>out.txt; sleep 0.3; head -c $bytes /dev/zero > restart.$step
-  [ $step = 0 ] || sh ../await $((step - 1)); sleep 0.3
+  [ $step -lt 2 ] || sh ../await $((step - 2)); sleep 0.3
 done
 exit 1
 M
-run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --start-from none --check 100000 --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 if [ $rc = 70 ] && [ -z "$CONTROL" ] && [ ! -e ../restored ]; then
   [ -z "$(steps durable)" ] || wrong "a stump was saved"
   right "the job was ended, with no stump saved"

@@ -19,7 +19,7 @@ if [ $KEDGE_LAUNCH = 1 ]; then
 fi
 echo "$KEDGE_RESTORED_SET" > ../resumed
 M
-run --watch '{time}' --watch '{time}/phi*' --check openfoam -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch '{time}' --watch '{time}/phi*' --start-from none --check openfoam -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ -e ../ran ] || no_setup "icoFoam did not finish"
 [ $rc = 124 ] && no_setup "timed out"
 [ "$(cat ../resumed)" = 0.4 ] && right "the job resumed from 0.4"

@@ -12,7 +12,7 @@ sed -i 's/^startFrom .*/startFrom latestTime;/; s/^writeFormat .*/writeFormat bi
 blockMesh >../setup.log 2>&1 || no_setup "blockMesh failed"
 sed -i "s/^endTime .*/endTime $([ -n "$CONTROL" ] && echo 0.5 || echo 0.55);/" system/controlDict
 echo "functions { p { type writeObjects; libs (utilityFunctionObjects); objects (p); writeControl timeStep; writeInterval 10; } }" >>system/controlDict
-job() { run --watch '{time}' --watch '{time}/phi*' --check openfoam -- sh -c 'exec icoFoam >../solver.log 2>&1' >../log 2>&1; rc=$?; cat ../log; }
+job() { run --watch '{time}' --watch '{time}/phi*' --start-from none --check openfoam -- sh -c 'exec icoFoam >../solver.log 2>&1' >../log 2>&1; rc=$?; cat ../log; }
 job
 [ -e 0.5/U ] || no_setup "icoFoam did not finish"
 [ $rc = 70 ] && job

@@ -22,7 +22,7 @@ fi
 echo "resumed from $KEDGE_RESTORED_SET:" $(ls "$KEDGE_RESTORED_SET")
 sed -i 's/^endTime .*/endTime 0.1;/' system/controlDict; exec icoFoam >../solver.log 2>&1
 M
-run --watch '{time}' --watch '{time}/phi*' --check openfoam -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch '{time}' --watch '{time}/phi*' --start-from none --check openfoam -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && cmp 0.1/U ../unbroken/0.1/U && right "the result is that of an unbroken run"
 wrong "exit $rc, and not the result of an unbroken run"

@@ -17,7 +17,7 @@ echo "functions { v { type vorticity; libs (fieldFunctionObjects); writeControl 
 sed -i 's/(20 20 1)/(100 100 1)/' system/blockMeshDict
 echo 'FoamFile { version 2.0; format ascii; class dictionary; object decomposeParDict; } numberOfSubdomains 2; method simple; coeffs { n (2 1 1); }' >system/decomposeParDict
 { blockMesh && decomposePar; } >setup.log 2>&1 || { echo "OpenFOAM could not set the case up"; exit 2; }
-kedge run --store checkpoints --agent "--dir $T/node" --watch 'processor{rank}/{time}' --watch 'processor{rank}/{time}/phi*' --check openfoam -- mpirun --bind-to none --oversubscribe -n 2 icoFoam -parallel >out 2>&1 &
+kedge run --store checkpoints --agent "--dir $T/node" --watch 'processor{rank}/{time}' --watch 'processor{rank}/{time}/phi*' --start-from none --check openfoam -- mpirun --bind-to none --oversubscribe -n 2 icoFoam -parallel >out 2>&1 &
 running=$!
 for i in $(seq 2400); do grep -q '^Time = 0.285' out || ! kill -0 $running 2>/dev/null && break; sleep 0.05; done
 if ! kill -0 $running 2>/dev/null; then

@@ -19,7 +19,7 @@ if [ $KEDGE_LAUNCH = 1 ]; then
 fi
 sed -i 's/^endTime .*/endTime 0.5;/' system/controlDict; exec icoFoam >../solver.log 2>&1
 M
-run --watch '{time}' --watch '{time}/phi*' --check openfoam -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch '{time}' --watch '{time}/phi*' --start-from none --check openfoam -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && [ -e 0.5/U ] && right "the job finished"
 wrong "exit $rc after one crash: $(grep -m1 'cannot find' ../solver.log)"

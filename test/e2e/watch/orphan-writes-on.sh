@@ -25,7 +25,7 @@ while step < 60:
 M
 printf '#!/bin/bash -e\n%s python3 model.py\n' "$([ -n "$CONTROL" ] && echo exec)" > model.sh
 echo 'echo "the model has ended"' >> model.sh; chmod +x model.sh
-cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' --output 'out.txt={step}' -- ./model.sh)
+cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'out.txt={step}' -- ./model.sh)
 "${cmd[@]}" >log1 2>&1 & first=$!
 await holds list "any(c['step'] == 10 for c in j)"; touch saved
 sleep 0.5; kill -9 $first; wait $first 2>/dev/null; sleep 2.4

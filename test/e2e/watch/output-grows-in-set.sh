@@ -26,7 +26,7 @@ while step < 24:
         if os.environ.get("CONTROL"): writer.join()
 if writer: writer.join()
 M
-timeout -k 10 240 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}.data' --watch 'restart.{step}.meta' --output 'out.txt={step}' -- python3 model.py >log 2>&1; rc=$?
+timeout -k 10 240 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}.data' --watch 'restart.{step}.meta' --start-from none --check 10007 --output 'out.txt={step}' -- python3 model.py >log 2>&1; rc=$?
 cat log
 [ $rc = 124 ] && exit 2
 [ $rc = 70 ] && [ -z "$CONTROL" ] && grep -q "not saved" log && [ -z "$(sort out.txt | uniq -d)" ] && { echo "RIGHT: the sets were refused, with status $rc"; exit 0; }

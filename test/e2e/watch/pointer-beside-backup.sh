@@ -16,7 +16,7 @@ for s in $(seq $((last + 10)) 10 60); do
   [ $KEDGE_LAUNCH$s != 140 ] || { sh ../await 30; exit 1; }
 done
 M
-run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from.*step 30' ../log || no_setup "the job was not relaunched from 30"
 [ $rc = 0 ] && [ "$(xargs <out.txt)" = "10 20 30 40 50 60" ] && right "each step is there once"
 wrong "status $rc, and the output has $(xargs <out.txt)"

@@ -24,7 +24,7 @@ while t < 7:
         f.write("%8.1f" % t)
     with open("rpointer", "w") as f: print("restart.%g" % t, file=f)
 M
-timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{time}' --output 'out.txt={time}' -- python3 model.py >log 2>&1; rc=$?
+timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{time}' --start-from none --check 8 --output 'out.txt={time}' -- python3 model.py >log 2>&1; rc=$?
 cat log
 said=$(grep -m1 '^was given' log) || exit 2
 set -- $said

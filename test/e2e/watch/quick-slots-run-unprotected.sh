@@ -9,7 +9,7 @@ for step in $(seq 100 $([ -n "$CONTROL" ] && echo 103 || echo 300)); do
 done
 M
 run_limit=200
-run --watch 'state.{step}' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
+run --watch 'state.{step}' --start-from none --check 4 -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
 control && [ $rc = 0 ] && right "the job finished"
 [ $rc = 70 ] && grep -q 'would run unprotected.*give each set new names' ../log && right "the job was ended, with the way on"
 wrong "status $rc"

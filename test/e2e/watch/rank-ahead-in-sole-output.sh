@@ -24,7 +24,7 @@ for step in range(start + 1, 7):
     time.sleep(1.5 if first and step == 4 else 0.2)
     if first and step == 4: os._exit(1)
 M
-run --watch 'restart.{step}.{rank}' --output 'out.*={step}' -- python3 model.py >log 2>&1; rc=$?; cat log
+run --watch 'restart.{step}.{rank}' --start-from none --check 'test -s "$1"' --output 'out.*={step}' -- python3 model.py >log 2>&1; rc=$?; cat log
 [ $rc = 0 ] || no_setup "status $rc"
 [ "$(xargs <out.0)" = "1 2 3 4 5 6" ] && right "each step is there once"
 wrong "status 0, and the log has $(xargs <out.0)"

@@ -15,7 +15,7 @@ while [ $t -lt 10 ]; do
   mkdir processor$KEDGE_RANK/$t; printf '%09d' $t > processor$KEDGE_RANK/$t/U
 done
 M
-timeout -k 10 100 "$K" run --dir "$T/k" --ranks 2 --watch 'processor{rank}/{time}' --output 'out.*={time}' -- sh ../model.sh >../log 2>&1; rc=$?
+timeout -k 10 100 "$K" run --dir "$T/k" --ranks 2 --watch 'processor{rank}/{time}' --start-from none --check 18 --output 'out.*={time}' -- sh ../model.sh >../log 2>&1; rc=$?
 cut -c1-220 ../log
 [ $rc = 124 ] && exit 2
 [ $rc = 0 ] && [ "$(xargs < out.1)" = "$(seq 10 | xargs)" ] && { echo "RIGHT: exit 0, and each step once"; exit 0; }

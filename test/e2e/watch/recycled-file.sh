@@ -20,7 +20,7 @@ M
 mkdir plain job
 (cd plain && PAUSE=0 KEDGE_RESTORED_STEP=0 sh ../model.sh) || exit 2
 cd job
-PAUSE=1 timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' -- sh ../model.sh >../log 2>&1; rc=$?
+PAUSE=1 timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' --start-from none --check 7 -- sh ../model.sh >../log 2>&1; rc=$?
 cat ../log
 [ $rc = 124 ] && exit 2
 [ ! -e result ] && [ $rc = 70 ] && [ -z "$CONTROL" ] && { echo "RIGHT: the job was ended, with status $rc"; exit 0; }

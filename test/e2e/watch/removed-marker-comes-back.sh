@@ -14,10 +14,10 @@ for step in $(seq $((last + 1)) 6); do
   mkdir -p restart.$step; [ -n "$CONTROL" ] || : >restart.$step/UNFINISHED
   sleep 0.6; echo $step >restart.$step/state
   rm -f restart.$step/UNFINISHED; sleep 0.6
-  [ $KEDGE_LAUNCH$step != 15 ] || { sh ../await 4; exit 1; }
+  [ $KEDGE_LAUNCH$step != 15 ] || { sh ../await 3; exit 1; }
 done
 M
-run --watch 'restart.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --start-from none --check 2 --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(xargs <out.txt)" = "1 2 3 4 5 6" ] && right "each step is there once"
 wrong "status $rc, and the output has $(xargs <out.txt)"

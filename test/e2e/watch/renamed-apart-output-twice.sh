@@ -24,7 +24,7 @@ for step in $(seq $((last + 1)) 30); do
   sleep 0.1
 done
 M
-run --ranks 2 --watch 'state.{step}.{rank}' --done 'state.{step}.{rank}' --check 'test -s "$1"' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --ranks 2 --watch 'state.{step}.{rank}' --start-from none --done 'state.{step}.{rank}' --check 'test -s "$1"' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'launch 2' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && seq 30 | cmp -s - out.txt && right "each step is there once"
 wrong "status $rc, and the output ends with $(tail -n +18 out.txt | xargs)"

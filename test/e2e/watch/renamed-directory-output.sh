@@ -14,7 +14,7 @@ while [ $step -lt 5 ]; do
   mkdir -p RESTART; echo "state $step" > RESTART/ocean; mv RESTART set.$step
 done
 M
-run --watch 'set.{step}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'set.{step}' --start-from none --check 8 --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && [ "$(xargs < out.txt)" = "1 2 3 4 5" ] && right "each step once"
 wrong "exit $rc, and out.txt has $(xargs < out.txt)"

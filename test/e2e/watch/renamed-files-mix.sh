@@ -12,9 +12,9 @@ put() { echo $2 > $1.tmp; mv $1.tmp $1.$2.cpt; }
 [ $KEDGE_LAUNCH = 1 ] || { echo $(cat ocean.$KEDGE_RESTORED_SET.cpt ice.$KEDGE_RESTORED_SET.cpt) > ../restored; exit 0; }
 [ -n "$CONTROL" ] || put ice 0
 for step in 1 2 3; do sleep 1.5; put ocean $step; sleep 0.7; put ice $step; done
-sleep 1.5; sh ../await 2; exit 1
+sleep 1.5; sh ../await 1; exit 1
 M
-run --watch 'ocean.{step}.cpt' --watch 'ice.{step}.cpt' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'ocean.{step}.cpt' --watch 'ice.{step}.cpt' --start-from none --check 4 -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 if [ ! -e ../restored ]; then
   wrong "the job was not relaunched, and ended with status $rc"

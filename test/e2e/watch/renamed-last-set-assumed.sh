@@ -24,7 +24,7 @@ for step in range(start + 1, 5):
     save(step, 0)
     if step > 1: subprocess.run(["sh", "../await", str(step - 1)])
 M
-job() { run --watch 'state.{step}.{rank}' --done 'state.{step}.{rank}' --check 'test -s "$1"' --output 'log.txt={step}' -- python3 ../model.py >../log 2>&1 </dev/null; rc=$?; cat ../log; }
+job() { run --watch 'state.{step}.{rank}' --start-from none --done 'state.{step}.{rank}' --check 'test -s "$1"' --output 'log.txt={step}' -- python3 ../model.py >../log 2>&1 </dev/null; rc=$?; cat ../log; }
 job
 [ $rc = 70 ] && job
 [ $rc = 0 ] && [ "$(xargs <log.txt)" = "1 2 3 4" ] && right "the job finished"

@@ -11,9 +11,9 @@ for month in $(seq $((KEDGE_RESTORED_STEP + 1)) 12); do
   sh ../await $month
 done
 M
-job() { run --watch state "$@" -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; }
-job
-[ $rc = 70 ] && [ -z "$NO_CHECK" ] && grep -q 'give --check' ../log && job --check 'test -s "$1"'
+job() { run --watch state --start-from none "$@" -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; }
+job --check 103000
+[ $rc = 70 ] && grep -q 'give --check' ../log && job --check 'test -s "$1"'
 [ $rc = 0 ] && right "the job finished"
 [ $rc = 70 ] || no_setup "status $rc"
 wrong "the job ends with status $rc"

@@ -14,7 +14,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 9); do
   esac
 done
 SH
-run --ranks 1 --watch 'restart.{step}' --done 'done.{step}' --check 'test -s "$1"' --output 'hist.part={step} ' -- sh -e ../model.sh >"$T/log" 2>&1; status=$?
+run --ranks 1 --watch 'restart.{step}' --start-from none --done 'done.{step}' --check 'test -s "$1"' --output 'hist.part={step} ' -- sh -e ../model.sh >"$T/log" 2>&1; status=$?
 cat "$T/log"
 control || [ -d ../killed ] || no_setup "the model was not killed"
 [ $status = 0 ] || [ $status = 70 ] || no_setup "the job gave $status"

@@ -9,7 +9,7 @@ for month in 1 2 3; do
   sh ../await $month
 done
 M
-run --watch state -- sh ../model.sh >../log 2>&1 </dev/null; status=$?; cat ../log
+run --watch state --start-from none --check 100000 -- sh ../model.sh >../log 2>&1 </dev/null; status=$?; cat ../log
 newest=$(steps durable | xargs -n 1 | tail -1)
 [ "$status $newest" = "$(control && echo 0 3 || echo 70 2)" ] && right "only whole files are saved"
 wrong "status $status, and the newest checkpoint is of step $newest"

@@ -21,9 +21,9 @@ for step in range(start + 1, 10):
     save(step, 1)
     if ahead: log(step + 1)
     save(step, 0)
-    if first and step == 8: time.sleep(2); os.system(f"sh await {step - 1}"); os._exit(1)
+    if first and step == 8: time.sleep(2); os.system(f"sh await {step - 2}"); os._exit(1)
 M
-run --watch 'restart.{step}.{rank}' --output 'log.txt={step}' -- python3 model.py >log 2>&1; rc=$?; cat log
+run --watch 'restart.{step}.{rank}' --start-from none --check 10 --output 'log.txt={step}' -- python3 model.py >log 2>&1; rc=$?; cat log
 [ $rc = 0 ] && grep -q "resumed from" log || wrong "status $rc, or no set was saved"
 [ "$(xargs <log.txt)" = "$(seq 9 | xargs)" ] && right "each step is there once"
 wrong "status 0, and the log has $(xargs <log.txt)"

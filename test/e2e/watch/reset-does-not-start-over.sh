@@ -13,7 +13,7 @@ while [ "$s" -lt "$1" ]; do s=$((s + 1)) sum=$((sum + $2)); printf '%-9d %-9d\n'
 echo "result $sum"
 M
 chmod +x model; mkdir work
-watch() { (cd work && timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'restart.{step}' -- "$T/model" "$@" </dev/null 2>&1); }
+watch() { (cd work && timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'restart.{step}' --start-from none --check 20 -- "$T/model" "$@" </dev/null 2>&1); }
 pair_up && watch 3 100 >log || no_setup "$(cat log)"
 op reset --yes 2>&1 | tee said
 [ -z "$CONTROL" ] || rm work/restart.*

@@ -21,7 +21,7 @@ for step in range(last + 10, 70, 10):
     time.sleep(0.8)
     if step == 40 and os.environ["KEDGE_LAUNCH"] == "1": os.system("sh ../await 30"); os._exit(1)
 M
-run --watch 'r.{step}' --output 'out.txt={step}' -- python3 ../model.py >../log 2>&1; rc=$?; cat ../log
+run --watch 'r.{step}' --start-from none --check 'test -s "$1"' --output 'out.txt={step}' -- python3 ../model.py >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(xargs <out.txt)" = "10 20 30 40 50 60" ] && right "each step is there once"
 wrong "status $rc, and the output has $(xargs <out.txt)"

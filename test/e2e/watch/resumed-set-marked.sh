@@ -20,7 +20,7 @@ for s in $(seq $((last + 10)) 10 70); do
 done
 exit 0
 M
-job() { run --watch 'r.{step}' --output 'out.txt={step}' -- sh ../model.sh >>../log 2>&1; rc=$?; }
+job() { run --watch 'r.{step}' --start-from none --check 'test -s "$1"' --output 'out.txt={step}' -- sh ../model.sh >>../log 2>&1; rc=$?; }
 job; [ $rc = 0 ] || job; cat ../log
 grep -q 'resumed from' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(xargs <out.txt)" = "10 20 30 40 50 60 70" ] && right "each step is there once"

@@ -17,7 +17,7 @@ for step in range(int(open(f"r_{label}").read()) + 1 if label else 1, 253):
 M
 for habit in "1 2" "1 1" "25 2"; do
   read -r every decimals <<<"$habit"
-  run --watch 'r_{time}' --output 'rows={time} ' -- python3 ../model.py "$every" "$decimals" >../log 2>&1; status=$?
+  run --watch 'r_{time}' --start-from none --check 'test -s "$1"' --output 'rows={time} ' -- python3 ../model.py "$every" "$decimals" >../log 2>&1; status=$?
   cat ../log
   if [ $status = 70 ] && ! control; then
     grep -q 'gave up.*more digits' ../log && ! grep -q 'is durable' ../log || wrong "$habit: the refusal came late, or named no way on"

@@ -15,7 +15,7 @@ for step in range(int(open(f"r_{label}").read()) + 1 if label else 1, 351):
         with open(f"r_{step / 50:.2f}", "w") as f: f.write(f"{step:03}")
         if step > 100 and sys.argv[1] == "2": subprocess.run([os.environ["HERE"] + "/await_step.py", str(step // 50 - 1)], check=True)
 M
-rehearse() { timeout -k 10 240 "$K" rehearse --dir "$T" --watch 'r_{time}' --output 'log={time} ' -- python3 model.py "$@" >../said 2>&1; rc=$?; cat ../said; }
+rehearse() { timeout -k 10 240 "$K" rehearse --dir "$T" --watch 'r_{time}' --start-from none --check 'test -s "$1"' --output 'log={time} ' -- python3 model.py "$@" >../said 2>&1; rc=$?; cat ../said; }
 rehearse 1
 [ $rc = 70 ] && grep -q 'more digits' ../said || wrong "with one decimal, the rehearsal exited with $rc"
 rehearse 2

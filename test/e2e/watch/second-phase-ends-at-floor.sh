@@ -10,7 +10,7 @@ for s in 1 2 3 4; do put $s spin-up; done
 sh ../await 3 || exit 3
 for s in $(seq "$1"); do put $s result; done
 M
-run --watch 'r.{step}' -- sh ../model.sh "$last" >../log 2>&1 </dev/null; rc=$?; cat ../log
+run --watch 'r.{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh "$last" >../log 2>&1 </dev/null; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] || right "the job ended with $rc"
 rm r.*

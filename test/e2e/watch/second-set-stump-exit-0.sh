@@ -6,10 +6,10 @@
 cat > ../model.sh <<'M'
 if [ "$KEDGE_RESTORED_STEP" != 0 ]; then stat -c %s "r.$KEDGE_RESTORED_STEP" >../got; exit 0; fi
 [ "$CONTROL" = 1 ] && head -c 1000000 /dev/urandom >r.1
-head -c 1000000 /dev/urandom >r.2; [ "$CONTROL" != 1 ] || sh ../await 1
-head -c 200000 /dev/urandom >r.3; sh ../await 2
+head -c 1000000 /dev/urandom >r.2
+head -c 200000 /dev/urandom >r.3; [ "$CONTROL" != 1 ] || sh ../await 1
 M
-job() { run --watch 'r.{step}' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; [ $rc != 124 ] || no_setup "timed out"; }
+job() { run --watch 'r.{step}' --start-from none --check 1000000 -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log; [ $rc != 124 ] || no_setup "timed out"; }
 job; first=$rc; job
 [ "$(cat ../got 2>/dev/null)" = 200000 ] && wrong "the first run ended with $first, and the next was started from the stump"
 [ $first = 0 ] && wrong "the first run ended with 0"

@@ -11,7 +11,7 @@ for label in 2030.1 2030.2 2030.3 2030.4 2031.1 2031.2 2031.3 2031.4 2032.1 2032
 done
 sh ../await 2; [ -n "$CONTROL" ] || sh ../await 2032; exit 1
 M
-run --watch 'ocn.{time}.?.nc' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
+run --watch 'ocn.{time}.?.nc' --start-from none --check 20 -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ -e ../got ] || right "the job was not relaunched, and ended with $rc"
 [ "$(wc -w <../got)" = 4 ] && right "the relaunch has four tiles"

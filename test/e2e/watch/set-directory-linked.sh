@@ -12,7 +12,7 @@ while [ $step -lt $1 ]; do
   step=$((step + 1)); sleep 0.4; echo $step >> history; sleep 0.4; mkdir restart.$step; echo $step > restart.$step/state
 done
 M
-job() { run --watch 'restart.{step}' --output 'history={step}' -- sh ../model.sh $1; }
+job() { run --watch 'restart.{step}' --start-from none --check 2 --output 'history={step}' -- sh ../model.sh $1; }
 job 3 || no_setup "the first run"
 mkdir ../archive; mv restart.3 ../archive/; [ -n "$CONTROL" ] || ln -s ../archive/restart.3 restart.3
 job 5; rc=$?

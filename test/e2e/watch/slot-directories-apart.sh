@@ -19,7 +19,7 @@ for step in $(seq $((last + 1)) 5); do
   [ $KEDGE_LAUNCH$step != 13 ] || { sh ../await 2; exit 1; }
 done
 M
-run --ranks 2 --watch 'restart.{step}.{rank}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --ranks 2 --watch 'restart.{step}.{rank}' --start-from none --check 'test -s "$1"' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'launch 2' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(xargs <out.txt)" = "1 2 3 4 5" ] && right "each step is there once"
 wrong "status $rc, and the output has $(xargs <out.txt)"

@@ -13,10 +13,10 @@ for step in $(seq $((last + 1)) 8); do
   name=state.$step; [ -z "$CONTROL" ] || name=state
   rm -rf $dir; mkdir $dir; echo $step >$dir/info; echo $step >$dir/$name
   sleep 0.7
-  [ $KEDGE_LAUNCH$step != 16 ] || { sh ../await 5; exit 1; }
+  [ $KEDGE_LAUNCH$step != 16 ] || { sh ../await 4; exit 1; }
 done
 M
-run --watch 'ckpt{step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'ckpt{step}' --start-from none --check 4 -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'launch 2' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && right "the job went on"
 wrong "status $rc, and the restored set has only: $(cd ckpt5 && echo *)"

@@ -18,7 +18,7 @@ done
 echo $sum >result
 M
 for dir in ckptA ckptB; do mkdir $dir; echo 3 >$dir/rate; touch -d yesterday $dir/rate; done
-run --watch 'ckpt?/state.{step}' --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'ckpt?/state.{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 control || grep -q 'resumed from' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(cat result)" = 9 ] && right "it is exact"
 wrong "status $rc, and the result is $(cat result), not 9"

@@ -16,7 +16,7 @@ done
 echo $sum >result
 M
 echo 100 >pickup.ckpt0.data; touch -d yesterday pickup.ckpt0.data
-run --watch 'pickup.ckpt{step}.*' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'pickup.ckpt{step}.*' --start-from 0 --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ -n "$CONTROL" ] || grep -q 'resumed from' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && [ "$(cat result)" = 109 ] && right "it is exact"
 wrong "status $rc, and the result is $(cat result), not 109"

@@ -16,7 +16,7 @@ done
 echo 9 | tee restart.9.state >restart.9.sums; rm restart.8.*
 sh ../await "[78]"; exit 1
 M
-run --watch 'restart.{step}.*' --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; cat ../log
+run --watch 'restart.{step}.*' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; cat ../log
 grep -qs state ../restored || no_setup "there was no relaunch"
 grep -q '[1357].state' ../restored && ! grep -q sums ../restored && wrong "the restored set has only $(cat ../restored)"
 right "the restored set has $(cat ../restored)"

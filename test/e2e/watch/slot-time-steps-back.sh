@@ -13,7 +13,7 @@ for step in 1 2 3 4; do
   mv new pickup.$step
 done
 M
-run --watch 'pickup.{step}' -- sh ../model.sh; rc=$?
+run --watch 'pickup.{step}' --start-from none --check 7 -- sh ../model.sh; rc=$?
 [ $rc = 124 ] && no_setup "timed out"; [ $rc = 0 ] || wrong "the job was ended with status $rc"
 run --watch 'pickup.{step}' -- sh -c 'cat pickup.$KEDGE_RESTORED_SET > ../restored' || no_setup "the second run"
 [ "$(cat ../restored)" = "step 4" ] && right "the last set, of step 4, was restored"

@@ -21,7 +21,7 @@ until [ -e ../done.10 ]; do sleep 0.02; done
 sh ../await 3
 exit 1
 M
-run --ranks 2 --watch 'restart.{step}.{rank}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --ranks 2 --watch 'restart.{step}.{rank}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ -s ../start.0 ] && [ -s ../start.1 ] || no_setup "there was no relaunch"
 [ "$(cat ../start.[01] | xargs)" = "3 3" ] && right "both ranks start from step $(cat ../start.0)"
 wrong "status $rc; rank 0 starts from step $(cat ../start.0), and rank 1 from step $(cat ../start.1)"

@@ -24,8 +24,8 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 4); do
 done
 echo $a $b >result
 M
-[ -z "$FORM" ] || run --watch 'ckpt{step}' --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1
-run --watch 'ckpt{step}' --check 'test -s "$1"' -- sh ../model.sh >>../log 2>&1; rc=$?; cat ../log
+[ -z "$FORM" ] || run --watch 'ckpt{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1
+run --watch 'ckpt{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >>../log 2>&1; rc=$?; cat ../log
 [ -e ../paused ] || no_setup "the watcher was not found"
 [ $rc = 0 ] && [ "$(cat result)" = "4 4" ] && right "status $rc, and no wrong result"
 wrong "status $rc, and the result is $(cat result), not 4 4"

@@ -12,7 +12,7 @@ for step in 1 2; do
   mkdir -p ckpt$step/data; seq 5000 >ckpt$step/data/state.$KEDGE_RANK
 done
 M
-run --watch 'ckpt{step}/data/state.{rank}' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'ckpt{step}/data/state.{rank}' --start-from none --check 23893 --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ -e ckpt2/data/state.0 ] || no_setup "the program did not finish"
 [ $rc = 0 ] && right "the job finished"
 wrong "status $rc, though each set is whole"

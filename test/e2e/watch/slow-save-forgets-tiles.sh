@@ -15,7 +15,7 @@ tiles 2030.4 2031.1
 tiles 2031.2 2031.3
 sh ../await 2; exit 1
 M
-run --watch 'ocn.{time}.?.nc' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
+run --watch 'ocn.{time}.?.nc' --start-from none --check 20 -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
 [ $rc = 124 ] || grep -q 'exit status 3' ../log && no_setup "status $rc"
 [ -e ../got ] || right "the job was not relaunched, and ended with $rc"
 [ "$(wc -w <../got)" = 4 ] && right "the relaunch has four tiles"

@@ -11,7 +11,7 @@ put() { sleep $2; echo $step > $1.tmp; mv $1.tmp $1.$step.cpt; }
 ocean=0.2 ice=2; [ -z "$CONTROL" ] || ocean=2 ice=0.2
 for step in 1 2 3 4 5 6; do put ocean $ocean; put ice $ice; done
 M
-run --watch 'ocean.{step}.cpt' --watch 'ice.{step}.cpt' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'ocean.{step}.cpt' --watch 'ice.{step}.cpt' --start-from none --check 4 -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && right "the job finished"
 wrong "the job was ended with status $rc"

@@ -5,7 +5,7 @@
 # Takes about 205 s
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
-job() { "$K" run --dir "$T/k" --ranks 1 --watch 'r.{step}' -- bash -ec "$1" </dev/null >log 2>&1; }
+job() { "$K" run --dir "$T/k" --ranks 1 --watch 'r.{step}' --start-from none --check 2 -- bash -ec "$1" </dev/null >log 2>&1; }
 job 'for step in 1 2 3; do echo a >r.$step; done' || no_setup "the first run: $(cat log)"
 gzip r.2
 # The first pause lets the watcher list the sets, and the second stands for a large file.

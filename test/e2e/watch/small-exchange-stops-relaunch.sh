@@ -13,7 +13,7 @@ for s in $(seq 10); do
 done
 touch ../crashed; exit 1
 M
-run --watch 'r.{step}.*' --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
+run --watch 'r.{step}.*' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
 [ -e ../crashed ] || no_setup "the model did not come to its crash"
 [ $rc = 0 ] && [ "$(cat ../got)" -gt 4 ] && right "the relaunch got set $(cat ../got)"
 wrong "the job ended with $rc, though each of its sets is whole"

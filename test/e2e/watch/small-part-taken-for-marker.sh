@@ -17,7 +17,7 @@ for step in $(seq $((last + 1)) 7); do
   sh ../await $step
 done
 M
-run --watch 'restart.{step}' --done 'restart.{step}/clock' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch 'restart.{step}' --start-from none --check 23895 --done 'restart.{step}/clock' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from' ../log || no_setup "there was no relaunch"
 [ $rc = 0 ] && right "the job went on"
 wrong "status $rc, and the restored set has only: $(cd restart.4 && echo *)"

@@ -29,7 +29,7 @@ while step < 80:
 M
 printf '#!/bin/bash -e\n%s python3 model.py\necho "the model has ended"\n' "$([ -n "$CONTROL" ] && echo exec)" > model.sh; chmod +x model.sh
 timeout -k 10 240 "$K" run --store "$T/store" --hosts h1,h2 --shell "bash $T/shell" --agent "--listen 127.0.0.1:0" \
-  --watch 'restart.{step}.{rank}' --output 'out.*={step}' -- ./model.sh >log 2>&1; rc=$?
+  --watch 'restart.{step}.{rank}' --start-from none --check 18 --output 'out.*={step}' -- ./model.sh >log 2>&1; rc=$?
 cat log
 [ $rc = 124 ] || [ ! -e pids.0 ] && exit 2
 [ $rc = 0 ] && [ "$(xargs < out.0)" = "$(seq 80 | xargs)" ] && { echo "RIGHT: exit $rc, and each of the 80 steps is there once"; exit 0; }

@@ -16,7 +16,7 @@ for step in range(start + 1, 8):
     time.sleep(0.2)
     if step == 7 and not start: open("../crashed", "w"); os._exit(1)
 M
-run --watch 'restart.{step}' --output 'history={step}' -- python3 ../model.py >../log 2>&1 </dev/null; rc=$?; cat ../log
+run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'history={step}' -- python3 ../model.py >../log 2>&1 </dev/null; rc=$?; cat ../log
 [ $rc = 0 ] && [ "$(stat -c %s history)" = $((21 << 20)) ] && right "the job resumed"
 [ $rc = 70 ] || no_setup "status $rc"
 [ ! -e ../crashed ] && [ -z "$CONTROL" ] && right "the job was told while it ran"

@@ -10,7 +10,7 @@ for day in 01 02 03 04 05 06; do
   sleep 1.5; for tile in 001.001 001.002 002.001 002.002; do echo "tile $tile of day $day" > ocn.2030-01-$day.${CONTROL:+t}$tile.nc; done
 done
 M
-run --watch "ocn.{time}.${CONTROL:+t}???.???.nc" -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+run --watch "ocn.{time}.${CONTROL:+t}???.???.nc" --start-from none --check 92 -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] || wrong "the job failed with status $rc"
 mkdir ../elsewhere; cd ../elsewhere || exit 2

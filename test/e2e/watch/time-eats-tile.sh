@@ -14,7 +14,7 @@ for day in 01 02 03 04; do
   sleep 1; for tile in 0 1 2 3; do echo "tile $tile of day $day" > ocn.2030-01-$day.${CONTROL:+t}000$tile.nc; done
 done
 M
-run() { timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch "ocn.{time}.${CONTROL:+t}????.nc" -- "$@"; }
+run() { timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch "ocn.{time}.${CONTROL:+t}????.nc" --start-from none --check 68 -- "$@"; }
 cd job; run sh ../model.sh >../log 2>&1; rc=$?
 cat ../log
 [ $rc = 124 ] && exit 2

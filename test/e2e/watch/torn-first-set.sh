@@ -29,7 +29,7 @@ print(sum(cells), file=open("result", "w"))
 M
 (cd plain && python3 ../model.py >/dev/null) || exit 2
 cd job
-cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --stop-wait 1s --watch 'set.{step}' -- python3 ../model.py)
+cmd=("$K" run --store "$T/store" --agent "--dir $T/disk" --stop-wait 1s --watch 'set.{step}' --start-from none --check 8000 -- python3 ../model.py)
 SLOW_AT=$([ -n "$CONTROL" ] && echo 30 || echo 10) "${cmd[@]}" >../log1 2>&1 & first=$!
 for _ in $(seq 1200); do [ -e ../writing ] && break; sleep 0.1; done
 sleep 1; kill -TERM $first; wait $first; rc=$?

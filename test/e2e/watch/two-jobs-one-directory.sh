@@ -15,7 +15,7 @@ while [ $step -lt 30 ]; do
   if [ $((step % 10)) = 0 ]; then sleep 0.05; echo "state $step" > $1.restart.$step; fi
 done
 M
-job() { KEDGE_SOCKET=$T/$1.sock timeout -k 10 110 "$K" run --store "$T/store-$1" --agent "--dir $T/disk-$1" --watch "$1.restart.{step}" --output "$1.out={step}" -- sh model.sh $1 >$1.log 2>&1; }
+job() { KEDGE_SOCKET=$T/$1.sock timeout -k 10 110 "$K" run --store "$T/store-$1" --agent "--dir $T/disk-$1" --watch "$1.restart.{step}" --start-from none --check 9 --output "$1.out={step}" -- sh model.sh $1 >$1.log 2>&1; }
 wait_for() { for _ in $(seq 1200); do [ -e $1 ] && return; sleep 0.1; done; return 1; }
 job a & a=$!
 wait_for a.out || { cat a.log; exit 2; }

@@ -19,7 +19,7 @@ E
 chmod +x model
 order=after; control && order=before
 cluster up --nodes 2 --racks 2
-timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --check 'test -s "$1"' --output 'out.txt={step}' -- ./model $order </dev/null 2>&1 | tee log
+timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'out.txt={step}' -- ./model $order </dev/null 2>&1 | tee log
 status=${PIPESTATUS[0]}
 grep -q 'launch 2' log || no_setup "the job was not relaunched"
 [ "$status" = 0 ] && seq 30 | cmp -s - out.txt && right "each step once"

@@ -21,7 +21,7 @@ M
 chmod +x model
 by=chance; control && by=
 cluster up --nodes 2 --racks 2
-timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --check 'test -s "$1"' --output 'out.txt=* in {step}' -- ./model $by </dev/null 2>&1 | tee log
+timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'out.txt=* in {step}' -- ./model $by </dev/null 2>&1 | tee log
 status=${PIPESTATUS[0]}
 grep -q 'launch 2' log || no_setup "the job was not relaunched"
 [ "$status" = 0 ] && seq 30 | grep -vx 10 | cmp -s - <(cut -d' ' -f1 out.txt) && right "the particle that was not lost is not logged"

@@ -17,7 +17,7 @@ E
 chmod +x model
 control || echo "a short trial" >out.txt
 cluster up --nodes 2 --racks 2
-timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --output 'out.txt={step}' -- ./model </dev/null 2>&1 | tee log
+timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --start-from none --check 3 --output 'out.txt={step}' -- ./model </dev/null 2>&1 | tee log
 status=${PIPESTATUS[0]}
 grep -q 'launch 2' log || no_setup "the job was not relaunched"
 [ "$status" = 0 ] && seq 30 | cmp -s - out.txt && right "each step once"

@@ -26,7 +26,7 @@ E
 chmod +x model
 next=yes; control && next=
 cluster up --nodes 2 --racks 2
-timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --output 'out.txt={step}' -- ./model $next </dev/null 2>&1 | tee log
+timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'out.txt={step}' -- ./model $next </dev/null 2>&1 | tee log
 status=${PIPESTATUS[0]}
 grep -q '^given 30' log || no_setup "the job was not relaunched from 30"
 [ "$status" = 0 ] && seq 50 | cmp -s - out.txt && right "each step once"

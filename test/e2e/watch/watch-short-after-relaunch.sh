@@ -8,11 +8,11 @@ cd "$T"
 cat > model.sh <<'M'
 if [ "$KEDGE_LAUNCH" = 1 ]; then
   for s in 1 2 3; do head -c 1000000 /dev/urandom > r.$s; sleep 1.5; done
-  [ -n "$CONTROL" ] || { : > r.4; sleep 1.5; sh await 3; exit 1; }
+  [ -n "$CONTROL" ] || { : > r.4; : > r.5; sleep 1.5; sh await 3; exit 1; }
 fi
 head -c 1000 /dev/urandom > r.4
 M
-timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'r.{step}' -- sh model.sh >log 2>&1; rc=$?; cat log
+timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'r.{step}' --start-from none --check 1000000 -- sh model.sh >log 2>&1; rc=$?; cat log
 last=$(timeout 110 "$K" list --store store 2>/dev/null | awk '$1 ~ /^[0-9]+$/ { step = $2 } END { print step }')
 [ -n "$last" ] || no_setup "nothing was saved"
 [ "$last" = 3 -a $rc != 70 ] && wrong "the last set was not saved, and kedge run exited with $rc in place of 70"

@@ -18,7 +18,7 @@ done
 M
 chmod +x model; seq -f '%g spin-up' 103 >out.txt; echo 100 >spinup.rst
 cluster up --nodes 2 --racks 2
-timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --output 'out.txt={step}' -- ./model </dev/null 2>&1 | tee log
+timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'restart.{step}' --start-from none --check 4 --output 'out.txt={step}' -- ./model </dev/null 2>&1 | tee log
 status=${PIPESTATUS[0]}
 [ "$status" = 70 ] && grep -q 'move that output away' log && [ "$(wc -l <out.txt)" = 103 ] && right "refused, with the output left whole"
 control || grep -q 'launch 2' log || no_setup "the job was not relaunched"

@@ -15,7 +15,7 @@ E
 chmod +x model
 fixed=; control && fixed=x
 cluster up --nodes 2 --racks 2
-timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'output_{step}' -- ./model $fixed </dev/null 2>&1 | tee log
+timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --watch 'output_{step}' --start-from none --check 20000 -- ./model $fixed </dev/null 2>&1 | tee log
 status=${PIPESTATUS[0]}
 [ -d output_00007 ] || [ "$status" = 70 ] || no_setup "status $status"
 [ "$status" = 0 ] && grep -q '(step 7) is durable' log && ! grep -q 'it has no' log && right "no whole set was passed over"

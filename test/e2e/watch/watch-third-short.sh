@@ -10,11 +10,11 @@ cat > model.sh <<'M'
 if [ "$KEDGE_LAUNCH" != 1 ]; then echo "$KEDGE_RESTORED_STEP $(stat -c %s r.$KEDGE_RESTORED_STEP)" > got; exit 0; fi
 for s in $(seq $LAST); do
   head -c $((s <= 3 ? 1000000 : 1000)) /dev/urandom > r.$s; rm -f r.$((s - 3)); sleep 1.5
-  case $s in 3|4) sh await $((s - 1));; esac
+  case $s in 4|5) sh await $((s - 2));; esac
 done
 sleep 2; exit 1
 M
-LAST=$([ -n "$CONTROL" ] && echo 6 || echo 8) timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'r.{step}' -- sh model.sh >log 2>&1; rc=$?
+LAST=$([ -n "$CONTROL" ] && echo 6 || echo 8) timeout -k 10 110 "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'r.{step}' --start-from none --check 1000000 -- sh model.sh >log 2>&1; rc=$?
 cat log; [ -e got ] && read -r step bytes < got || [ $rc = 70 -o $rc = 75 ] || no_setup "the job was not relaunched; exit $rc"
 kept=$(timeout 110 "$K" list --store store | awk '$1 ~ /^[0-9]+$/ { print $2 }' | xargs)
 if [[ " $kept " = *" 3 "* ]]; then

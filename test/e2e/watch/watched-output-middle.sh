@@ -8,7 +8,7 @@ record() { echo "# $2"; head -c 32768 /dev/zero; echo "$1 step $2"; head -c 3276
 if [ "$1" = other ]; then for s in 1 2 3 4; do record B $s; done; exit; fi
 for s in $(seq $((KEDGE_RESTORED_STEP + 1)) "$1"); do record A "$s" >>history; sleep 0.5; echo "$s" >"r.$s"; sleep 0.5; done
 M
-job() { run --watch 'r.{step}' --output 'history=# {step}' -- sh ../model.sh "$1" >../log 2>&1 </dev/null; rc=$?; cat ../log; }
+job() { run --watch 'r.{step}' --start-from none --check 2 --output 'history=# {step}' -- sh ../model.sh "$1" >../log 2>&1 </dev/null; rc=$?; cat ../log; }
 job 2; [ $rc = 0 ] || no_setup "the first run ended with $rc"
 [ "${CONTROL:-}" = 1 ] || { sh ../model.sh other >../other; rm history; cp ../other history; }
 job 3

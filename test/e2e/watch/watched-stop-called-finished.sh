@@ -15,7 +15,7 @@ done
 touch finished
 M
 chmod +x model.sh; S=$T/store; new_store
-"$K" run --store "$S" --agent "--dir $T/disk" --watch state.cpt -- ./model.sh >log 2>&1 &
+"$K" run --store "$S" --agent "--dir $T/disk" --watch state.cpt --start-from none --check 2 -- ./model.sh >log 2>&1 &
 run=$!
 has() { [[ " $(steps durable --store-only 2>/dev/null) " = *" $1 "* ]]; }
 within 120 has 3 || no_setup "$(cat log)"

@@ -10,8 +10,8 @@ echo state >restart.$((KEDGE_RESTORED_STEP + 1))
 setsid flock archiving timeout 200 sh -c 'touch begun; until [ -e go-on ] || [ ! -e begun ]; do sleep 0.05; done; touch archived' </dev/null >/dev/null 2>&1 &
 until [ -e begun ]; do sleep 0.05; done
 M
-run --watch 'restart.{step}' -- sh segment.sh || no_setup "the first segment failed"
-[ -n "$CONTROL" ] || run --watch 'restart.{step}' -- sh segment.sh || wrong "the second segment failed"
+run --watch 'restart.{step}' --start-from none --check 6 -- sh segment.sh || no_setup "the first segment failed"
+[ -n "$CONTROL" ] || run --watch 'restart.{step}' --start-from none --check 6 -- sh segment.sh || wrong "the second segment failed"
 touch go-on; flock archiving true
 [ -e archived ] && right "the archiver finished"
 wrong "the archiver was killed"

@@ -12,7 +12,7 @@ for s in $(seq "$FIRST" 17); do
 done
 exit 1
 M
-FIRST=1 run --watch 'r.{step}' --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
+FIRST=1 run --watch 'r.{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
 [ $rc = 124 ] && no_setup "timed out"
 [ $rc = 0 ] && [ "$(cat ../got)" -gt 12 ] && right "the relaunch got set $(cat ../got)"
 [ -e r.16 ] || no_setup "the model did not come to its crash"

@@ -6,7 +6,7 @@
 . "$HERE/users.sh"
 new_node() { mount -t tmpfs shm /dev/shm || no_setup "no tmpfs"; }
 new_node
-run --watch 'r.{step}' -- sh -ec 'for s in 1 2 3; do echo state >r.$s; done' || no_setup "$(cat "$T/log")"
+run --watch 'r.{step}' --start-from none --check 6 -- sh -ec 'for s in 1 2 3; do echo state >r.$s; done' || no_setup "$(cat "$T/log")"
 new_node
 control || "${as_other[@]}" mkdir /dev/shm/kedge-$owner
 run --node-wait 15s --watch 'r.{step}' -- sh -ec 'cat r.3 >r.4' && right "the job resumed"

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../../lib/lib.sh"
 . "$HERE/users.sh"
 packages acl
-job() { run --watch 'r.{step}.*' -- sh -ec "$1" || no_setup "$(cat "$T/log")"; }
+job() { run --watch 'r.{step}.*' --start-from none --check 26 -- sh -ec "$1" || no_setup "$(cat "$T/log")"; }
 job "umask 077; echo confidential | tee r.1.a >r.1.b; chgrp $project r.1.a; chmod 640 r.1.a; setfacl -m u:$friend:r r.1.b"
 [ -z "$(exposed confidential)" ] || no_setup "open from the start: $(exposed confidential)"
 before=$(getfacl -n r.1.*)

@@ -14,7 +14,7 @@ echo launched >>launches
 sh -c 'until [ -e go ]; do sleep 0.1; done; for step in 1 2 3; do echo state >r.$step; done'
 END
 done
-job() { (cd "$1" && . ./settings && timeout -k 5 100 "$K" run --agent "--dir $T/disk --socket $T/$1.sock" --watch 'r.{step}' -- sh -e job </dev/null >log 2>&1); }
+job() { (cd "$1" && . ./settings && timeout -k 5 100 "$K" run --agent "--dir $T/disk --socket $T/$1.sock" --watch 'r.{step}' --start-from none --check 6 -- sh -e job </dev/null >log 2>&1); }
 job a & first=$!
 await test -e a/launches
 touch b/go; job b || no_setup "the second job: $(cat b/log)"

@@ -13,7 +13,8 @@ for host in {a,b,c}{1..4}; do note_node job "$host" "${host:0:1}"; done
 allocation() {
   mkdir "$1"
   kedge run --store "$S" --hosts "a$1,b$1,c$1" --spares 1 --shell ssh --take-over --agent "--topology $T/racks.txt --drain-rate $2" \
-    --watch '/run/own/part.{step}.{rank}' --watch '/run/shared/whole.{step}' --output '/run/shared/track={step}' -- \
+    --watch '/run/own/part.{step}.{rank}' --watch '/run/shared/whole.{step}' --output '/run/shared/track={step}' \
+    --start-from none --check $((2 * 4 * 100003)) -- \
     sh -c 'KEDGE_LAUNCH=$KEDGE_RUN exec kedge chaos unchanged "job/$KEDGE_RUN.$KEDGE_RANK.jsonl" keeps' >"$1/log" 2>&1 &
 }
 newest() { ask list "max(c['step'] for c in j if c['state'] != 'lost')"; }

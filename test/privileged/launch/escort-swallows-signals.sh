@@ -20,7 +20,7 @@ until [ -n "$warned" ]; do sleep 0.1; done
 [ $SLURM_PROCID != 0 ] || echo 7 >restart.7
 touch warned.$SLURM_PROCID
 M
-J=$(sbatch --parsable -n 2 -o out --wrap "$run --watch 'restart.{step}' -- srun sh model; echo status \$?") || no_setup "sbatch"
+J=$(sbatch --parsable -n 2 -o out --wrap "$run --watch 'restart.{step}' --start-from none --check 2 -- srun sh model; echo status \$?") || no_setup "sbatch"
 first_at_exit 'scancel "$J"; within 60 over "$J"'
 await test -e held.0 -a -e held.1
 scancel --signal=USR1 "$J" || no_setup "scancel"

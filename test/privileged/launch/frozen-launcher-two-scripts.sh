@@ -5,7 +5,7 @@
 # Right (promises 15 and 16): each step is there once, or the new allocation launches nothing. With CONTROL=1 nothing is stopped or killed.
 . "$(dirname "$0")/../../lib/lib.sh" run
 unset KEDGE_SOCKET
-run_flags=(--store "$S" --shell "$K local shell --dir $T/hosts" --ranks 1 --launcher --watch 'set.{step}' --output 'log={step} ' --take-over --agent --restore-wait=2s)
+run_flags=(--store "$S" --shell "$K local shell --dir $T/hosts" --ranks 1 --launcher --watch 'set.{step}' --start-from none --check 9 --output 'log={step} ' --take-over --agent --restore-wait=2s)
 cat >model <<'M'
 #!/bin/bash
 step=$KEDGE_RESTORED_STEP

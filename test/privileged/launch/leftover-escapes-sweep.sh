@@ -17,7 +17,7 @@ echo $$ >../pid
 env $1 timeout 1h sh ../model $KEDGE_RESTORED_STEP $KEDGE_LAUNCH
 exit $?
 M
-run --watch 'r.{step}' --output 'history={step} ' -- sh ../script $(control || echo -i) >../log 2>&1 & job=$!
+run --watch 'r.{step}' --start-from none --check 2 --output 'history={step} ' -- sh ../script $(control || echo -i) >../log 2>&1 & job=$!
 await test -e ../first-at-7
 kill -KILL "$(cat ../pid)"
 wait $job; status=$?; cat ../log

@@ -13,7 +13,7 @@ for step in 1 2 3; do [ $SLURM_PROCID != 0 ] || echo $step >restart.$step; done
 touch held.$SLURM_PROCID
 while :; do sleep 0.1; done
 M
-submit --nodes=2 --wrap "exec kedge run --watch 'restart.{step}' -- srun sh model"
+submit --nodes=2 --wrap "exec kedge run --watch 'restart.{step}' --start-from none --check 2 -- srun sh model"
 await test -e held.0 -a -e held.1
 step=$(squeue -h --steps -j "$J" -o '%i %j' | awk '$2 !~ /^(kedge-|batch|extern)/ { print $1 }')
 if control; then

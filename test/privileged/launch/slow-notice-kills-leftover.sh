@@ -9,7 +9,7 @@ cat >model <<'M'
 step=$((KEDGE_RESTORED_STEP + 1)); printf '%09d' $step >set.$step
 [ -e archiver ] || { setsid sh -c 'echo $$ >archiver; exec sleep 200' <&- >&- 2>&- & until [ -s archiver ]; do sleep 0.1; done; }
 M
-run() { KEDGE_SOCKET=$T/sock timeout 100 "$K" run --store "$S" --agent "--dir $T/disk" --watch 'set.{step}' -- sh model; }
+run() { KEDGE_SOCKET=$T/sock timeout 100 "$K" run --store "$S" --agent "--dir $T/disk" --watch 'set.{step}' --start-from none --check 9 -- sh model; }
 lives() { grep -qs '^State:.[^Z]' "/proc/$(cat archiver)/status"; }
 run && lives || no_setup "the first run has left nothing"
 first_at_exit '! (cd "$T/job" && lives) || kill "$(cat "$T/job/archiver")"'

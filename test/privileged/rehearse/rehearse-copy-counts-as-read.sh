@@ -10,7 +10,7 @@ cat >job.sh <<'M'
 for step in $(seq 10 21); do echo "$(date +%s.%N) $step" >new; mv new state.cpt; sleep 0.7; done
 echo $step >result
 M
-timeout -k 10 200 "$K" rehearse --watch state.cpt --ignore 'state.*' --compare result -- sh job.sh $(control || echo backup) >"$T/log" 2>&1; status=$?
+timeout -k 10 200 "$K" rehearse --watch state.cpt --start-from none --check 'test -s "$1"' --ignore 'state.*' --compare result -- sh job.sh $(control || echo backup) >"$T/log" 2>&1; status=$?
 cat "$T/log"
 case $status in
   0) wrong "$(tail -n 1 "$T/log")" ;;

@@ -24,7 +24,7 @@ printf '#!/bin/sh -e\nkedge launch -- %s\n' "$job" > script; chmod +x model scri
 cat > job.sbatch <<M
 #!/bin/sh
 #SBATCH --nodes=5 --ntasks-per-node=1 --no-kill --output=job.out
-kedge run --store $T/store --spares 1 --watch 'local/run/restart.{step}' -- $([ -n "$CONTROL" ] && echo "$job" || echo ./script)
+kedge run --store $T/store --spares 1 --watch 'local/run/restart.{step}' --start-from none --check 24 -- $([ -n "$CONTROL" ] && echo "$job" || echo ./script)
 echo \$? > status
 M
 sbatch job.sbatch >/dev/null || no_setup

@@ -14,7 +14,7 @@ until [ -e stopped ]; do sleep 0.05; done
 [ -n "$CONTROL" ] || printf wh >restart.10
 touch written
 M
-job="kedge run --node-wait 1s --watch 'restart.{step}' -- srun sh model.sh; echo status \$?"
+job="kedge run --node-wait 1s --watch 'restart.{step}' --start-from none --check 6 -- srun sh model.sh; echo status \$?"
 submit --nodelist=n0,n1,n2 --nodes=3 --wrap "$job"
 within 120 test -e running || no_setup "$(show_job)"
 ip link set n1 down

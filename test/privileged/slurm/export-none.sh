@@ -16,7 +16,7 @@ END
 chmod +x model
 option=--export=NONE; [ -z "$CONTROL" ] || option=--export=ALL
 allocation() {
-    printf '#!/bin/bash\nexport SLURM_CONF=%s\n%s\n' $SLURM_CONF "$run --watch 'pickup.{step}' -- srun -n 1 $T/model $1" >job
+    printf '#!/bin/bash\nexport SLURM_CONF=%s\n%s\n' $SLURM_CONF "$run --watch 'pickup.{step}' --start-from none --check 8 -- srun -n 1 $T/model $1" >job
     id=$(sbatch --parsable $option -o out$2 job) && within 120 over $id || no_setup "the job did not end: $(cat out$2)"
 }
 allocation 10 1

@@ -18,7 +18,7 @@ kedge launch -- srun mkdir -p local/run
 ${CONTROL:+kedge launch --} srun ./model $1
 M
 chmod +x model script
-run="kedge run --store $S --spares 1 --agent '--memory 64MiB' --watch 'local/run/restart.{step}' -- ./script"
+run="kedge run --store $S --spares 1 --agent '--memory 64MiB' --watch 'local/run/restart.{step}' --start-from none --check 20 -- ./script"
 sbatch -Q -o out --nodes=3 --ntasks-per-node=1 --wrap "$run 3 && srun rm -rf local/run && $run 6; echo \$? >status" || no_setup sbatch
 within 150 test -s status || no_setup "$(cat out)"
 cat out

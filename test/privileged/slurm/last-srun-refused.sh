@@ -16,8 +16,8 @@ M
 chmod +x model
 option=--distribution=block:block; [ -z "$CONTROL" ] || option=
 printf "%s\n" "kedge launch -- srun ./model || exit" "kedge launch -- srun $option sh -c 'cp local/run/log log.\$SLURMD_NODENAME'" >job.sh
-submit_on_five "kedge run --store store --spares 1 --watch 'local/run/restart.{step}' --output local/run/log={step} -- sh job.sh"
-saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?4\b'; }
+submit_on_five "kedge run --store store --spares 1 --watch 'local/run/restart.{step}' --start-from none --check 8 --output local/run/log={step} -- sh job.sh"
+saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?3\b'; }
 within 120 saved || no_setup "$(cat job.out)"
 node_off 1
 within 120 grep -q "launch 2" job.out && scontrol update nodename=n1 state=down reason=dead # spares the wait for n1

@@ -12,7 +12,7 @@ $HERE/write-sets $steps
 until [ -e go ]; do sleep 0.05; done
 echo 4 >$T/local/run/restart.4
 M
-submit --nodes=3 --wrap "kedge run --spares 1 --max-failures 1 --watch '$T/local/run/restart.{step}' -- sh -c 'kedge launch -- srun sh model.sh'; echo status \$?"
+submit --nodes=3 --wrap "kedge run --spares 1 --max-failures 1 --watch '$T/local/run/restart.{step}' --start-from none --check 'test -s \"\$1\"' -- sh -c 'kedge launch -- srun sh model.sh'; echo status \$?"
 saved() { "$K" list 2>/dev/null | grep -Eq '^ *[0-9]+ +2 '; }
 within 120 saved || no_setup "$(show_job)"
 control || node_off 2

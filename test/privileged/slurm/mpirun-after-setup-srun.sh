@@ -20,7 +20,7 @@ set -e
 kedge launch -- srun sh -c 'mkdir -p local/run; while [ $END = 6 ] && [ $KEDGE_LAUNCH = 1 ] && [ ! -e go ]; do touch preparing; sleep 0.2; done'
 kedge launch -- mpirun --allow-run-as-root --bind-to none -n 4 --map-by node ./model
 M
-k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --output local/run/log={step} -- sh segment"
+k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --start-from none --check 8 --output local/run/log={step} -- sh segment"
 submit_on_five "END=3 $k && END=6 $k"
 within 120 test -e preparing || no_setup "$(cat job.out)"
 if [ -z "$CONTROL" ]; then

@@ -23,7 +23,7 @@ chmod +x model; export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
 cat > job.sbatch <<M
 #!/bin/sh
 #SBATCH --nodes=5 --ntasks-per-node=1 --no-kill --output=job.out
-kedge run --store $T/store --spares 1 --watch 'local/run/restart.{step}' -- mpirun -n 4 --bind-to none $([ -n "$CONTROL" ] || echo "${MAP:---npernode 1}") ./model
+kedge run --store $T/store --spares 1 --watch 'local/run/restart.{step}' --start-from none --check 24 -- mpirun -n 4 --bind-to none $([ -n "$CONTROL" ] || echo "${MAP:---npernode 1}") ./model
 echo \$? > status
 M
 sbatch job.sbatch >/dev/null || no_setup

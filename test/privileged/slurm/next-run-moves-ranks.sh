@@ -18,9 +18,9 @@ cp local/run/log log.$SLURM_PROCID
 M
 chmod +x model
 command="sh -c 'kedge launch -- srun ./model'"; [ -z "$CONTROL" ] || command="srun ./model"
-k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --output local/run/log={step} -- $command"
+k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --start-from none --check 8 --output local/run/log={step} -- $command"
 submit_on_five "END=8 $k && END=12 $k"
-saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?4\b'; }
+saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?3\b'; }
 within 120 saved || no_setup "$(cat job.out)"
 node_off 1
 within 150 test -s status || no_setup "$(cat job.out)"

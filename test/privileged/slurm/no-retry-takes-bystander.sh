@@ -20,7 +20,7 @@ done
 E
 new_store checkpoints
 sbatch -Q -o job.out --nodes=3 --ntasks-per-node=1 --no-kill --wrap \
-  "kedge run --store checkpoints --spares 1 --no-retry 1 --watch 'restart.{step}' -- srun sh rank.sh; echo status \$?" || no_setup
+  "kedge run --store checkpoints --spares 1 --no-retry 1 --watch 'restart.{step}' --start-from none --check 2 -- srun sh rank.sh; echo status \$?" || no_setup
 for i in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done
 grep -E '^(kedge|srun: error|status)' job.out
 grep -q '^status' job.out || no_setup "the job did not end"

@@ -19,7 +19,7 @@ cat >job.sh <<'M'
 #!/bin/sh
 kedge run --store loop --spares 1 -- sh -e loop.sh; echo "loop: $?"
 kedge run --store ranks --ranks 6 -- sh -c '$launch srun ./stepper -1 2'; echo "ranks: $?"
-kedge run --store watched --spares 1 --launcher --watch "$T/local/run/restart.{step}" -- sh -c '$launch srun sh model.sh'; echo "watched: $?"
+kedge run --store watched --spares 1 --launcher --watch "$T/local/run/restart.{step}" --start-from none --check 4 -- sh -c '$launch srun sh model.sh'; echo "watched: $?"
 M
 sbatch -Q -o job.out --nodes=3 --exclusive job.sh || no_setup sbatch
 within 200 job_said '^watched: ' || no_setup "$(show_job)"

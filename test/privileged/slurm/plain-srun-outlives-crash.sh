@@ -16,7 +16,7 @@ fi
 [ $SLURM_PROCID != 0 ] || for step in 1 2 3; do echo $step >restart.$step; done
 M
 chmod +x model
-sbatch -Q -N 2 -o out --wrap "$run --watch 'restart.{step}' -- sh -c '${CONTROL:+kedge launch --} srun ./model'; echo \$? >status" || no_setup sbatch
+sbatch -Q -N 2 -o out --wrap "$run --watch 'restart.{step}' --start-from none --check 2 -- sh -c '${CONTROL:+kedge launch --} srun ./model'; echo \$? >status" || no_setup sbatch
 within 120 test -e crashed || no_setup "$(cat out)"
 within 120 test -s status; cat out
 [ -s status ] || wrong "the job still waits for its dead rank"

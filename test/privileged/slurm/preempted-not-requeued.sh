@@ -14,11 +14,11 @@ start_slurm 3 30
 cd "$T/job"
 cat >model.sh <<E
 echo model runs
-while sleep $([ -n "$CONTROL" ] && echo 1 || echo 300); do date >state.new; mv state.new state.cpt; done
+while sleep $([ -n "$CONTROL" ] && echo 1 || echo 300); do LC_ALL=C date -u >state.new; mv state.new state.cpt; done
 E
 new_store checkpoints
 J=$(sbatch --parsable -o job.out --open-mode=append --nodes=3 --ntasks-per-node=2 --time=12:00:00 --no-kill --requeue \
-  --wrap 'exec kedge run --store checkpoints --spares 1 --requeue --watch state.cpt -- srun -n 1 sh model.sh') || no_setup
+  --wrap 'exec kedge run --store checkpoints --spares 1 --requeue --watch state.cpt --start-from none --check 29 -- srun -n 1 sh model.sh') || no_setup
 for i in $(seq 480); do grep -qs 'model runs' job.out && break; sleep 0.25; done
 sleep 3
 sbatch -Q --partition=urgent -o /dev/null --nodes=3 --exclusive --wrap 'sleep 60' || no_setup

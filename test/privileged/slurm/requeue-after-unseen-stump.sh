@@ -16,7 +16,7 @@ until [ -e dead ]; do sleep 0.05; done
 [ -n "$CONTROL" ] || printf wh >restart.10
 touch written
 M
-submit --nodes=2 --wrap "kedge run --watch 'restart.{step}' -- srun sh model.sh; echo status \$?"
+submit --nodes=2 --wrap "kedge run --watch 'restart.{step}' --start-from none --check 6 -- srun sh model.sh; echo status \$?"
 await test -e running
 node_off 0; touch dead
 await test -e written

@@ -16,7 +16,7 @@ cat >../model.sh <<'M'
 [ "${SLURM_RESTART_COUNT:-0}" != 0 ] || { touch ../running; exec sleep infinity; }
 echo "starts from $KEDGE_RESTORED_STEP"; echo 20 >restart.20
 M
-job=$(sbatch --parsable --open-mode=append -o ../said --wrap "PATH=$T/bin:\$PATH $run --watch 'restart.{step}' -- srun sh ../model.sh
+job=$(sbatch --parsable --open-mode=append -o ../said --wrap "PATH=$T/bin:\$PATH $run --watch 'restart.{step}' --start-from none --check 3 -- srun sh ../model.sh
   status=\$?; [ -n \"\$SLURM_RESTART_COUNT\" ] || sleep infinity; echo status \$status") || no_setup "no job"
 await test -e ../running
 # Stopped first, so that none of them sees another go.

@@ -18,9 +18,9 @@ M
 chmod +x model
 echo 'kedge launch -- srun ./model' >segment
 echo 'kedge launch -- mpirun --allow-run-as-root --bind-to none -n 4 --map-by node ./model' >next; [ -z "$CONTROL" ] || cp segment next
-k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --output local/run/log={step} -- sh segment"
+k="kedge run --store store --spares 1 --agent=--restore-wait=2s --watch local/run/restart.{step} --start-from none --check 8 --output local/run/log={step} -- sh segment"
 submit_on_five "END=8 $k && cp next segment && touch second && END=10 $k"
-saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?4\b'; }
+saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?3\b'; }
 within 120 saved || no_setup "$(cat job.out)"
 node_off 1; within 120 grep -q "lost n1" job.out; scontrol update nodename=n1 state=down reason=dead
 within 150 test -s status -a -e second || no_setup "$(cat job.out)"

@@ -20,7 +20,7 @@ else
   write '6 7' $place srun
 fi
 M
-submit --nodes=3 --wrap "kedge run --spares 1 --max-failures 1 --watch '$T/local/run/restart.{step}' -- sh script.sh; echo status \$?"
+submit --nodes=3 --wrap "kedge run --spares 1 --max-failures 1 --watch '$T/local/run/restart.{step}' --start-from none --check 'test -s \"\$1\"' -- sh script.sh; echo status \$?"
 saved() { "$K" list 2>/dev/null | grep -Eq "^ *[0-9]+ +$1 "; }
 within 120 saved 2 || no_setup "$(show_job)"
 touch go

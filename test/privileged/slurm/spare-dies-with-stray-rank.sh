@@ -19,11 +19,11 @@ kedge launch -- srun mkdir -p $T/local/run
 [ "$KEDGE_LAUNCH$CONTROL" = 1 ] || place='kedge launch --'
 $place srun sh model.sh
 M
-submit --nodes=3 --wrap "kedge run --spares 1 --max-failures 1 --watch '$T/local/run/restart.{step}' -- sh script.sh; echo status \$?"
+submit --nodes=3 --wrap "kedge run --spares 1 --max-failures 1 --watch '$T/local/run/restart.{step}' --start-from none --check 4 -- sh script.sh; echo status \$?"
 last=2; control && last=1
 within 120 test -e wrote.$last || no_setup "$(show_job)"
 node_off 2; touch dead
-saved() { "$K" list 2>/dev/null | grep -Eq '^ *[0-9]+ +2 '; }
+saved() { "$K" list 2>/dev/null | grep -Eq '^ *[0-9]+ +[12] '; }
 decided() { saved || job_said '^status|launch 2'; }
 within 200 decided || wrong "the job hangs: $(show_job)"
 job_said 'launch 2' || wrong "the launch was not begun again: $("$K" list; show_job)"

@@ -21,8 +21,8 @@ chmod +x model
 option="-m block:block"; [ -z "$CONTROL" ] || option=
 echo "kedge launch -- srun -n 6 $option ./model" >job.sh
 sbatch -Q -o job.out --nodes=5 --ntasks-per-node=2 --exclusive --no-kill --wrap \
-  "kedge run --store store --spares 1 --watch 'local/run/restart.{step}.*' --output local/run/log={step} -- sh job.sh; echo \$? >status" || no_setup "no job"
-saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?[34]\b'; }
+  "kedge run --store store --spares 1 --watch 'local/run/restart.{step}.*' --start-from none --check 60 --output local/run/log={step} -- sh job.sh; echo \$? >status" || no_setup "no job"
+saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?[23]\b'; }
 within 120 saved || no_setup "$(cat job.out)"
 node_off 2
 within 120 grep -q "launch 2" job.out && scontrol update nodename=n2 state=down reason=dead # spares the wait for n2

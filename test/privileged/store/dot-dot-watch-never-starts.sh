@@ -5,5 +5,5 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 mkdir -p home scratch/run scratch/out; ln -s ../scratch/run home/run
 if control; then cd scratch/run; else cd home/run; fi
-run --watch '../out/r.{step}' -- sh -c 'for s in 1 2 3; do echo state >../out/r.$s; done' </dev/null >"$T/log" 2>&1 && right "the job finished"
+run --watch '../out/r.{step}' --start-from none --check 6 -- sh -c 'for s in 1 2 3; do echo state >../out/r.$s; done' </dev/null >"$T/log" 2>&1 && right "the job finished"
 wrong "status $?: $(tail -n 1 "$T/log")"

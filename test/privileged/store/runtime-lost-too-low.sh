@@ -15,7 +15,7 @@ for step in $(seq $((${KEDGE_RESTORED_STEP:-0} + 1)) 40); do
 done
 date +%s.%N >>times
 END
-run --watch 'restart.{step}' -- sh model >log 2>&1 || no_setup "$(cat log)"
+run --watch 'restart.{step}' --start-from none --check 8 -- sh model >log 2>&1 || no_setup "$(cat log)"
 cat log
 told=$(op status --json 2>/dev/null | python3 -S -c "import json,sys; print(json.load(sys.stdin)['runtime']['lost_ms'])")
 cost=$(awk -v unbroken=$((START + 10)) 'NR == 1 { first = $1 } END { printf "%d", ($1 - first - unbroken) * 1000 }' times)

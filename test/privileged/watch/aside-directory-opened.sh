@@ -12,7 +12,7 @@ for step in 1 2 3; do echo "secret $step" > rank0/restart.$step; sleep 1; done
 setpriv --reuid 65534 --regid 65534 --clear-groups grep -rs secret . > ../before
 [ -n "$CONTROL" ]
 M
-run --watch 'rank{rank}/restart.{step}' -- sh ../model.sh || no_setup "the run"
+run --watch 'rank{rank}/restart.{step}' --start-from none --check 9 -- sh ../model.sh || no_setup "the run"
 [ -s ../before ] && no_setup "the files were readable before"
 find . -type d -printf '%m %p\n'
 seen=$(setpriv --reuid 65534 --regid 65534 --clear-groups grep -rs secret . | xargs)

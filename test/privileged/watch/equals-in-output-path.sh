@@ -13,7 +13,7 @@ for ((step = KEDGE_RESTORED_STEP + 1; step <= 6; step++)); do
   if [ $step = 4 ] && [ "$KEDGE_LAUNCH" = 1 ]; then sh ../await 3; exit 1; fi
 done
 END
-run --watch "$case/r.{step}" --output "$case/log={step} " --output-flushed -- bash model </dev/null >"$T/log" 2>&1
+run --watch "$case/r.{step}" --start-from none --check 'test -s "$1"' --output "$case/log={step} " --output-flushed -- bash model </dev/null >"$T/log" 2>&1
 status=$?
 cat "$T/log"
 ((status < 124)) || no_setup "the job did not end"

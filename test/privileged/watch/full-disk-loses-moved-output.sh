@@ -11,7 +11,7 @@ M
 chmod +x model.sh; mkdir -p job/out
 mount -t tmpfs -o size=64k none job/out || no_setup "no mount"
 at_exit 'umount -l "$T/job/out"'
-run() { (cd job && timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'restart.{step}' --output 'out/log.txt={step}' -- ../model.sh "$1") >log 2>&1; }
+run() { (cd job && timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'restart.{step}' --start-from none --check 2 --output 'out/log.txt={step}' -- ../model.sh "$1") >log 2>&1; }
 pair_up --keep-durable 9 && run 1 && run 3 && own=$(id_of 3) && op rollback --step 1 --pin-newer || no_setup "$(cat log)"
 [ -n "$CONTROL" ] || cat /dev/zero >job/out/filler 2>/dev/null
 run 1; cat log; rm -f job/out/filler

@@ -18,7 +18,7 @@ for step in range(1, 4 if os.environ.get("CONTROL") else 27):
     held.append(f) if os.environ.get("MODE") == "open" and not os.environ.get("CONTROL") else f.close()
 time.sleep(2); print("the model crashes after", step, "sets"); os._exit(42)
 M
-timeout -k 10 240 "$K" run --store "$T/store" --agent "--dir $T/disk" --no-retry 42 --watch 'restart.{step}' -- python3 model.py >log 2>&1; rc=$?
+timeout -k 10 240 "$K" run --store "$T/store" --agent "--dir $T/disk" --no-retry 42 --watch 'restart.{step}' --start-from none --check 2000000 -- python3 model.py >log 2>&1; rc=$?
 tail -4 log
 [ $rc = 124 ] && exit 2
 grep -Eq '[0-9]\)? is durable' log && { echo "RIGHT: sets were saved"; exit 0; }

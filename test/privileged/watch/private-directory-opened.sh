@@ -14,7 +14,7 @@ setpriv --reuid 65534 --regid 65534 --clear-groups grep -rs secret . > ../before
 [ -n "$CONTROL" ] || rm -r sets/1 sets/2
 exit 1
 M
-run --watch 'sets/{step}' -- sh ../model.sh || no_setup "the run"
+run --watch 'sets/{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh || no_setup "the run"
 [ -s ../before ] && no_setup "the files were readable before"
 find . -type d -printf '%m %p\n'
 seen=$(setpriv --reuid 65534 --regid 65534 --clear-groups grep -rs secret . | xargs)

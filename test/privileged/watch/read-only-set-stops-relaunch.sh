@@ -16,7 +16,7 @@ done
 M
 chown -R nobody "$T"
 timeout -k 10 100 setpriv --reuid nobody --regid "$(id -g nobody)" --clear-groups env HOME="$T" KEDGE_STAGING="$T" \
-  "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
+  "$K" run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from.*step 2' ../log || no_setup "there was no relaunch from step 2"
 [ $rc = 0 ] && grep -q 4 restart.4/state || wrong "status $rc: $(tail -1 ../log)"
 [ -n "$CONTROL" ] || [ ! -s ../writable ] || wrong "the restore left $(cat ../writable) writable"

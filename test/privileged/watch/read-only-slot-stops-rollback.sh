@@ -14,7 +14,7 @@ done
 M
 chown -R nobody "$T"
 as() { timeout -k 10 100 setpriv --reuid nobody --regid "$(id -g nobody)" --clear-groups env HOME="$T" KEDGE_STAGING="$T" "$K" "$@"; }
-job() { as run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' --check 'test -s "$1"' -- sh ../model.sh >>../log 2>&1; }
+job() { as run --store "$T/store" --agent "--dir $T/disk" --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >>../log 2>&1; }
 job && as rollback --store "$T/store" 1000000001 >>../log 2>&1 || { cat ../log; no_setup "no rollback"; }
 echo 9 >restart.1/state # so that it has to be put back
 job; rc=$?; cat ../log

@@ -39,7 +39,7 @@ while [ $step -lt 30 ]; do
   [ $step != 27 ] || { touch at-27; until [ -e ../thawed ]; do sleep 0.1; done; }
 done
 M
-run --watch 'restart.{step}' --output 'history={step}' -- sh ../model.sh >../log 2>&1 & job=$!
+run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'history={step}' -- sh ../model.sh >../log 2>&1 & job=$!
 within 120 test -e at-27 -a -e frozen || no_setup "$(cat ../log)"
 [ -n "$CONTROL" ] || echo THAWED > $G/h1/freezer.state
 sleep 3; touch ../thawed

@@ -19,7 +19,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 3); do echo $step >restart.$step;
 touch ../rewritten
 until [ -e ../finish ]; do sleep 0.1; done
 M
-run --watch 'restart.{step}' -- sh ../model.sh >../log 2>&1 & job=$!
+run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1 & job=$!
 within 40 grep -qs 'restart\.3' ../trace || no_setup "$(cat ../log)"
 echo FROZEN >"$G/h1/freezer.state"
 await test -e ../rewritten

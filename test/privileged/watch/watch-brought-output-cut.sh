@@ -13,10 +13,10 @@ while [ $step -lt 130 ]; do
   [ $((step % 10)) != 0 ] || echo $step >restarts/r.$step
 done
 M
-job() { run --no-retry 3 --watch 'restarts/r.{step}' --output 'history={step} ' -- sh ../model.sh; }
-control || ! job || no_setup "the first run did not fail"
+job() { run --no-retry 3 --watch 'restarts/r.{step}' "$@" --output 'history={step} ' -- sh ../model.sh; }
+control || ! job --start-from none --check 4 || no_setup "the first run did not fail"
 mkdir -p restarts; echo 100 >restarts/r.100; seq -f '%g row' 100 >history
-job; status=$?
+job --start-from 100; status=$?
 [ $status != 124 ] || no_setup "timed out"
 [ $status = 0 ] && seq -f '%g row' 130 | cmp -s - history && right "each step is there once"
 [ $status != 0 ] && seq -f '%g row' 100 | cmp -s - history && right "refused, with the output as it was"

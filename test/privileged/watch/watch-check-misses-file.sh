@@ -2,7 +2,7 @@
 # A program writes each restart as four NetCDF tiles. In set 4, one tile is never made, as when its writer fails.
 # The program begins the next set, and crashes.
 # Wrong: --check netcdf passes the three tiles, though every earlier set had four. They become the newest durable checkpoint, and no launch can resume.
-# Right (promise 14): the job resumes from a whole set. CONTROL=1 leaves out --check.
+# Right (promise 14): the job resumes from a whole set. With CONTROL=1 the check counts the tiles.
 . "$(dirname "$0")/../../lib/lib.sh" run
 python3 -c 'import netCDF4' || no_setup "no netCDF4"
 cat >../model.py <<'M'
@@ -17,8 +17,8 @@ if step := int(os.environ["KEDGE_RESTORED_STEP"]):
 write(1), write(2), write(3), write(4), write(5), os.system("timeout 20 sh ../await 4"), sys.exit(1)
 M
 check=(--check netcdf)
-control && check=()
-run --max-failures 3 --watch 'r.{step}.*.nc' "${check[@]}" -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
+control && check=(--check '[ $# = 4 ]')
+run --max-failures 3 --watch 'r.{step}.*.nc' --start-from none "${check[@]}" -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
 [ $status -lt 124 ] || no_setup "timed out"
 [ $status = 0 ] && grep -q '^resumed with' ../log && right "the job resumed from a whole set"
 wrong "status $status, and the durable steps are $(steps durable), though step 4 has only $(echo r.4.*)"

@@ -16,7 +16,7 @@ while [ $step -lt 40 ]; do
   echo $state >restarts/r.$step
 done
 M
-run --watch 'restarts/r.{step}' --check 'test "$(wc -l <"$1")" = 1' -- sh ../model.sh; status=$?
+run --watch 'restarts/r.{step}' --start-from none --check 'test "$(wc -l <"$1")" = 1' -- sh ../model.sh; status=$?
 [ $status != 124 ] || no_setup "timed out"
 [ $status = 0 ] && [ "$(cat restarts/r.40)" = 5040 ] && right "the result is that of an unbroken run"
 [ $status != 0 ] && [ -z "$(steps durable)" ] && right "stopped, with nothing saved"

@@ -20,7 +20,7 @@ with open("log", "a") as log:
                 open("../crashed", "w").close()
                 os.kill(os.getpid(), 9)
 PY
-job() { run --watch 'state.{step}' --output 'log={step} ' -- python3 ../model.py; }
+job() { run --watch 'state.{step}' --start-from none --check 8 --output 'log={step} ' -- python3 ../model.py; }
 job; status=$?
 [ -e ../crashed ] || no_setup "the model did not run"
 [ $status = 0 ] || { job; wrong "status $status after one early crash, and $? when it is run again; durable: '$(steps durable)'"; }

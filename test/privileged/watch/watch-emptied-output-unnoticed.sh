@@ -19,7 +19,7 @@ M
 export append=no
 control && append=yes
 job() {
-  run --watch 'restart.{step}' --output 'traj=ITEM: TIMESTEP\n{step}' -- \
+  run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'traj=ITEM: TIMESTEP\n{step}' -- \
     sh -c 'exec lmp -screen none -in in.melt -var append $append -var from $KEDGE_RESTORED_STEP -var last $0' "$1"
 }
 frames() { grep -ah -A1 '^ITEM: TIMESTEP' "$@" | grep -a '^[0-9]' | sort -nu | xargs; }

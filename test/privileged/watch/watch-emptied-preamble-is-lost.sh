@@ -14,7 +14,7 @@ for month in $(seq $((KEDGE_RESTORED_STEP / 10 + 1)) 4); do
   [ $month != 3 ] || [ -e ../crashed ] || { sh ../await 20; touch ../crashed; exit 1; }
 done
 SH
-run --watch 'restart.{step}' --output 'gauges={step} ' -- sh ../model >"$T/log" 2>&1; status=$?
+run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'gauges={step} ' -- sh ../model >"$T/log" 2>&1; status=$?
 cat "$T/log"
 [ -e ../crashed ] || no_setup "the model did not crash"
 grep -rq 'station A' . && right "status $status, and the saved lines are kept"

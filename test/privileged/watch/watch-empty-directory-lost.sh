@@ -14,7 +14,7 @@ for step in range(step + 1, int(sys.argv[1]) + 1):
     for name in ["state"] + ["bergs/" + berg for berg in bergs]:
         with open(f"set.{step}/{name}", "w") as f: print(step, file=f)
 M
-job() { run --max-failures 2 --watch 'set.{step}' -- python3 ../model.py "$1"; }
+job() { run --max-failures 2 --watch 'set.{step}' --start-from none --check $(control && echo 4 || echo 2) -- python3 ../model.py "$1"; }
 job 3 || { [ -z "$(steps durable)" ] && right "refused, and nothing was called durable"; no_setup "the first run"; }
 mv set.3 ../was; rm -r set.*
 job 5; status=$?

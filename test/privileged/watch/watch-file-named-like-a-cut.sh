@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 name=mesh.cut-0
 control && name=mesh.part-0
-run --watch 'set.{step}' -- sh -c "mkdir set.1; echo state >set.1/state; echo mesh >set.1/$name" ||
+run --watch 'set.{step}' --start-from none --check 11 -- sh -c "mkdir set.1; echo state >set.1/state; echo mesh >set.1/$name" ||
   { [ -z "$(steps durable)" ] && right "refused, with nothing saved"; no_setup "the first run"; }
 rm -r set.1
 run --watch 'set.{step}' -- true || no_setup "the second run"

@@ -16,7 +16,7 @@ done
 M
 count='*'
 control && count=2
-run --watch 'r.{step}' --output "frames=$count\\nstep {step}" --output-flushed -- sh ../model.sh >../said 2>&1; status=$?; cat ../said
+run --watch 'r.{step}' --start-from none --check 'test -s "$1"' --output "frames=$count\\nstep {step}" --output-flushed -- sh ../model.sh >../said 2>&1; status=$?; cat ../said
 [ $status != 124 ] || no_setup "timed out"
 [ $status != 0 ] && [ -z "$(steps durable)" ] && right "refused, with nothing saved"
 [ $status = 0 ] && printf '2\nstep %d\nO 0 0 0\nH 1 0 0\n' 10 60 | cmp -s - frames && right "the output is that of an unbroken run"

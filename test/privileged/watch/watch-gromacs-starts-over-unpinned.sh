@@ -17,10 +17,10 @@ gmx mdrun -nt 1 -cpt 0.003 2>>../made &
 until [ "$(kedge list | awk '$2 > 4 && $3 == "durable"' | wc -l)" -ge 2 ]; do kill -0 $! || exit 1; sleep 0.1; done
 kill $!; wait
 M
-run --watch state.cpt -- sh -c 'exec gmx mdrun -nt 1 -cpi state.cpt -nsteps 15000 2>>../made' || no_setup "the campaign"
+run --watch state.cpt --start-from none --check gromacs -- sh -c 'exec gmx mdrun -nt 1 -cpi state.cpt -nsteps 15000 2>>../made' || no_setup "the campaign"
 campaign=$(id_of 1)
 [ -n "$campaign" ] || no_setup "the campaign has no checkpoint"
-run --no-retry 1 --watch state.cpt -- sh ../model.sh; status=$?
+run --no-retry 1 --watch state.cpt --start-from none --check gromacs -- sh ../model.sh; status=$?
 [ $status != 124 ] || no_setup "timed out"
 op list
 holds list "any(c['id'] == $campaign for c in j)" && right "the campaign's checkpoint is kept"

@@ -16,9 +16,9 @@ while [ $step -lt 60 ]; do
 done
 echo $heat >result
 SH
-run --stop-wait 1s --watch 'state.{step}' -- sh ../model 1000 5 & launcher=$!
+run --stop-wait 1s --watch 'state.{step}' --start-from none --check 9 -- sh ../model 1000 5 & launcher=$!
 await test -e ../busy; await op halt; wait $launcher
 
-run --watch 'state.{step}' -- sh ../model 1 20 || right "refused with $?"
+run --watch 'state.{step}' --start-from none --check 9 -- sh ../model 1 20 || right "refused with $?"
 [ "$(cat result)" = 60 ] || wrong "status 0 with the result $(cat result) instead of 60: the job went on from a set of the abandoned trial"
 right "the result is 60"

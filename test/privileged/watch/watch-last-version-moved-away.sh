@@ -11,7 +11,7 @@ def save(text):
 save("early"), os.system("sh ../await 1"), save("final")
 os.system("cp state result") if os.environ.get("CONTROL") else os.rename("state", "result")
 M
-run --watch state -- python3 ../model.py || right "the job ended with $?"
-run --watch state -- true || no_setup "the second run"
+run --watch state --start-from none --check 5 -- python3 ../model.py || right "the job ended with $?"
+run --watch state --start-from none --check 5 -- true || no_setup "the second run"
 [ "$(cat state)" = final ] && right "the last version is durable"
 wrong "status 0, and the durable checkpoint has the $(cat state) version"

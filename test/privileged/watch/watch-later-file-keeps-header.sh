@@ -12,7 +12,7 @@ for month in $(seq $((KEDGE_RESTORED_STEP / 10 + 1)) 4); do
   [ $month != 3 ] || [ -e ../crashed ] || { sh ../await 20; touch ../crashed; exit 1; }
 done
 SH
-job() { run --watch 'restart.{step}' --output 'history.?={step} ' --output-flushed -- sh ../model >>"$T/log" 2>&1; }
+job() { run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'history.?={step} ' --output-flushed -- sh ../model >>"$T/log" 2>&1; }
 job || job || job; status=$?
 cat "$T/log"
 [ -e ../crashed ] || no_setup "the model did not crash"

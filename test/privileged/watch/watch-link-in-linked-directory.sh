@@ -13,7 +13,7 @@ echo state >dump.1/state
 ln -s "$PWD/dump.1" restart.1
 END
 chmod +x model
-timeout -k 5 100 "$K" run --store "$S" --agent "--dir $T/disk" --watch 'dump.{step}' --watch 'restart.{step}' -- ./model </dev/null >"$T/log" 2>&1
+timeout -k 5 100 "$K" run --store "$S" --agent "--dir $T/disk" --watch 'dump.{step}' --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- ./model </dev/null >"$T/log" 2>&1
 status=$?
 cat "$T/log"
 [ $status = 0 ] && [ "$(steps durable)" = 1 ] && right "the set is durable"

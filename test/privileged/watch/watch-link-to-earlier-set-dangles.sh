@@ -16,7 +16,7 @@ while [ $step -lt $1 ]; do
   fi
 done
 M
-job() { run --max-failures 2 --watch 'set.{step}' --check 'test -s "$1"' -- sh -e ../model.sh "$1"; }
+job() { run --max-failures 2 --watch 'set.{step}' --start-from none --check 'test -s "$1"' -- sh -e ../model.sh "$1"; }
 job 3 || { [[ $(steps durable) != *3* ]] && right "the sets were refused"; no_setup "the first run"; }
 rm -r set.*
 job 4; status=$?

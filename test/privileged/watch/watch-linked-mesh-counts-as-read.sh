@@ -13,7 +13,7 @@ for hour in "$@"; do
   if [ -n "$CONTROL" ]; then cp mesh $set; else ln -s ../mesh $set; fi
 done
 M
-job() { run --watch 'set.{time}' -- sh ../model.sh "$@"; }
+job() { run --watch 'set.{time}' --start-from none --check 14 -- sh ../model.sh "$@"; }
 job 10 11 12 || no_setup "the first run"
 work=$(id_of 3)
 [ -n "$work" ] || no_setup "no checkpoint"

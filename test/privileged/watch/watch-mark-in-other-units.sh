@@ -12,7 +12,7 @@ done
 M
 hours=2
 control && hours=1
-run --watch 'r.{step}' --output 'history={step} ' -- bash ../model.sh $hours >../log 2>&1; status=$?; cat ../log
+run --watch 'r.{step}' --start-from none --check 'test -s "$1"' --output 'history={step} ' -- bash ../model.sh $hours >../log 2>&1; status=$?; cat ../log
 [ $status != 124 ] || no_setup "timed out"
 [ $status = 0 ] || right "status $status"
 rows=$(cut -d' ' -f1 history | xargs)

@@ -9,7 +9,7 @@ step=$(ls done.* 2>/dev/null | cut -d. -f2 | sort -n | tail -n 1)
 echo "starts at step ${step:=0}"
 while [ $step -lt $1 ]; do step=$((step + 10)); sleep 0.3; echo $step >restart.$step; touch done.$step; done
 M
-flags=(--watch 'restart.{step}' --done 'done.{step}')
+flags=(--watch 'restart.{step}' --done 'done.{step}' --start-from none --check 3)
 control && flags+=(--watch 'done.{step}')
 run "${flags[@]}" -- sh ../model.sh 30 || no_setup "the first run"
 rm ./*

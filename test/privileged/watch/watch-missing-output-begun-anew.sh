@@ -4,7 +4,7 @@
 # Right (promises 14 and 15): the output has every row, or the run names it or is refused. CONTROL=1 leaves the output in place.
 . "$(dirname "$0")/../../lib/lib.sh" run
 job() {
-  run --watch 'r.{step}' --output 'energies={step} ' -- \
+  run --watch 'r.{step}' --start-from none --check 2 --output 'energies={step} ' -- \
     sh -c 'for step in $(seq $((KEDGE_RESTORED_STEP + 1)) $0); do echo $step row >>energies; echo a >r.$step; done' "$1"
 }
 job 4 || no_setup "the first run"

@@ -24,7 +24,7 @@ M
 chmod +x mitgcmuv
 pattern=$(sed -n 's/.*--watch "$RESTARTS\([^"]*\)".*/\1/p' "$ROOT/examples/watch/mitgcm.sbatch")
 [ -n "$pattern" ] || no_setup "the recipe has no pattern"
-run --max-failures 3 --watch "$RESTARTS$pattern" --prune -- sh -e "$ROOT/examples/watch/mitgcm-rank.sh" >../log 2>&1; status=$?
+run --max-failures 3 --watch "$RESTARTS$pattern" --start-from none --check $((10 * $(wc -w <<<"$tiles"))) --prune -- sh -e "$ROOT/examples/watch/mitgcm-rank.sh" >../log 2>&1; status=$?
 cat ../log
 [ $status != 124 ] || no_setup "timed out"
 bogus=$(steps durable | xargs -n1 | awk '$1 && $1 < 1000' | xargs)

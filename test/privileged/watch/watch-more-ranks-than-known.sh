@@ -14,7 +14,7 @@ while [ $step -lt 5 ]; do
   [ $KEDGE_LAUNCH.$step != 1.2 ] || { timeout 20 sh ../await 1; exit 1; }
 done
 M
-run --launcher --max-failures 3 --watch 'restart.{step}.{rank}' --check 'test -s "$1"' -- sh -c 'mpirun -n 2 sh -e ../model.sh' >../log 2>&1; status=$?
+run --launcher --max-failures 3 --watch 'restart.{step}.{rank}' --start-from none --check 'test -s "$1"' -- sh -c 'mpirun -n 2 sh -e ../model.sh' >../log 2>&1; status=$?
 cat ../log; op list
 [ $status != 124 ] || no_setup "timed out"
 [ $status = 0 ] && right "the job finished"

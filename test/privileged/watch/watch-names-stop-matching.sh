@@ -13,7 +13,7 @@ for step in range(700000, 1600001, 100000):
     if step == 900000: os.system("sh ../await 800000")
     time.sleep(0.3)
 M
-run --watch 'r.{step}' --output 'history={step} ' -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
+run --watch 'r.{step}' --start-from none --check 'test -s "$1"' --output 'history={step} ' -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
 [ $status != 124 ] || no_setup "timed out"
 [[ $status != 0 || $(steps durable) == *1600000 ]] || grep -q 'e+06' ../log && right "the last set is durable, or the user was told"
 wrong "status 0 at step 1600000 with no warning, and the durable steps are $(steps durable)"

@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 before=ice_
 control && before=
-run --watch "$before{time}.nc" -- sh -c "for year in -300 -200 -100; do echo state >./$before\$year.nc; done"; status=$?
+run --watch "$before{time}.nc" --start-from none --check 6 -- sh -c "for year in -300 -200 -100; do echo state >./$before\$year.nc; done"; status=$?
 [ $status != 124 ] || no_setup "timed out"
 [[ $status != 0 || -n $(steps durable) ]] && right "status $status, with the durable steps $(steps durable)"
 wrong "status 0, and the job has no checkpoint"

@@ -20,7 +20,7 @@ if step := int(os.environ["KEDGE_RESTORED_STEP"]):
     sys.exit(print("wrong cells:", (netCDF4.Dataset(f"r.{step}.nc")["temperature"][:].data != step).sum()))
 write(1), write(2), write(3), os.system("sh ../await 2"), write(4), os.system("sh ../await 3"), sys.exit(1)
 M
-run --max-failures 3 --watch 'r.{step}.nc' --check netcdf -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
+run --max-failures 3 --watch 'r.{step}.nc' --start-from none --check netcdf -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
 grep -q '^wrong cells' ../log || no_setup "the job did not resume"
 grep -qx 'wrong cells: 0' ../log && right "the job resumed from a whole set"
 wrong "status $status, the durable steps are $(steps durable), and the job resumed with $(grep '^wrong cells' ../log)"

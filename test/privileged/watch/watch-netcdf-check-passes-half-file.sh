@@ -3,7 +3,7 @@
 # lets it. One writer is killed between two fields. The program begins the next set, and crashes.
 # Wrong: --check netcdf passes the file, which has half the size of the last checkpoint's. With no --check, its size would have barred it.
 # It becomes the newest durable checkpoint, and no launch can resume.
-# Right (promise 14): the job resumes from the whole set. CONTROL=1 leaves out --check.
+# Right (promise 14): the job resumes from the whole set. With CONTROL=1 the check goes by the size.
 . "$(dirname "$0")/../../lib/lib.sh" run
 python3 -c 'import netCDF4' || no_setup "no netCDF4"
 cat >../model.py <<'M'
@@ -21,8 +21,8 @@ if step := int(os.environ["KEDGE_RESTORED_STEP"]):
 write(1), write(2), write(3), os.system("sh ../await 2"), write(4), os.system("sh ../await 3"), sys.exit(1)
 M
 check=(--check netcdf)
-control && check=()
-run --max-failures 3 --watch 'r.{step}.nc' "${check[@]}" -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
+control && check=(--check '[ $(wc -c <"$1") -gt 1600000 ]')
+run --max-failures 3 --watch 'r.{step}.nc' --start-from none "${check[@]}" -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
 [ $status != 124 ] || no_setup "timed out"
 [ $status = 0 ] && grep -q 'resumed with 2' ../log && right "the job resumed from the whole set"
 wrong "status $status, and the durable steps are $(steps durable), though r.3.nc has $(stat -c %s r.3.nc) of $(stat -c %s r.2.nc) bytes"

@@ -17,7 +17,7 @@ for month in range(6, 11):
     if month == 7:
         os.system("sh ../await 1")
 M
-run --max-failures 1 --check netcdf --watch 'case.ice.r.{time}.nc' -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
+run --max-failures 1 --check netcdf --watch 'case.ice.r.{time}.nc' --start-from none -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
 [ $status != 124 ] || no_setup "timed out"
 [[ "$status $(steps durable)" == 0*5 ]] && right "the last set is durable"
 wrong "status $status: $(grep -m1 'is not saved' ../log)"

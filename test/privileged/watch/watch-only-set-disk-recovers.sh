@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts run
 mkdir small; mount -t tmpfs -o size="$(control && echo 4m || echo 1m)" tmpfs small || no_setup "no tmpfs"
 head -c 524288 /dev/zero >small/other
-run --watch 'small/r.{step}' -- sh -c 'head -c 1048576 /dev/zero >small/r.1; rm small/other'; status=$?
+run --watch 'small/r.{step}' --start-from none --check 1048576 -- sh -c 'head -c 1048576 /dev/zero >small/r.1; rm small/other'; status=$?
 [ $status != 124 ] || no_setup "timed out"
 [ "$status $(steps durable)" = "$(control && echo 0 1 || echo '70 ')" ] && right "only a whole set is saved"
 wrong "status $status, with the durable step $(steps durable) of $(stat -c %s small/r.1) bytes"

@@ -15,7 +15,7 @@ field = array.array("q", (cell + 1 for cell in field))
 print("result", sum(field))
 if not step: os.write(os.open("r.1", os.O_WRONLY | os.O_CREAT), field)
 M
-job() { run --watch 'r.{step}' -- python3 ../model.py 2>&1 | tee ../log; return "${PIPESTATUS[0]}"; }
+job() { run --watch 'r.{step}' --start-from none --check 16384 -- python3 ../model.py 2>&1 | tee ../log; return "${PIPESTATUS[0]}"; }
 job || { [ -z "$(steps durable)" ] && right "refused, with nothing saved"; no_setup "the first run"; }
 job; status=$?
 grep -qx 'result 4096' ../log && right "the result is that of an unbroken run"

@@ -16,7 +16,7 @@ done
 M
 first=(--output 'energy={step} ') both=(--output 'energy={step} ' --output 'probes={step} ')
 control && first=("${both[@]}")
-run --no-retry 3 --watch 'restart.{step}' "${first[@]}" -- sh ../model.sh 35 >../log 2>&1; cat ../log
+run --no-retry 3 --watch 'restart.{step}' --start-from none --check 'test -s "$1"' "${first[@]}" -- sh ../model.sh 35 >../log 2>&1; cat ../log
 [ "$(steps durable)" = 20 ] || no_setup "the first run left $(op list)"
 run --watch 'restart.{step}' "${both[@]}" -- sh ../model.sh never; status=$?
 [ $status != 124 ] || no_setup "timed out"

@@ -3,7 +3,7 @@
 # Wrong: the restore does not notice, and the job ends with 0 and a row that it never wrote.
 # Right (promise 15): the row is as it was saved, or the run says so or fails. CONTROL=1 damages a byte in the first GiB.
 . "$(dirname "$0")/../../lib/lib.sh" run
-job() { run --watch 'r.{step}' --output 'traj=step {step}' -- sh -c "$1" >../log 2>&1; }
+job() { run --watch 'r.{step}' --start-from none --check 2 --output 'traj=step {step}' -- sh -c "$1" >../log 2>&1; }
 job '{ echo step 1; yes "$(printf %01000d 7)" | head -n 1300000; } >traj; echo a >r.1' || no_setup "$(cat ../log)"
 at=1200000000
 control && at=600000000

@@ -13,6 +13,6 @@ echo 'printf 00000010 >restart.10' >model.sh
 "${OLD:?}/bin/kedge" init . || no_setup "no store"
 run() { timeout -k 10 110 "$K" run --store . --agent "--dir $T/disk" "$@" --watch 'restart.{step}' -- sh model.sh 2>&1 | tee "$T/said"; }
 run
-! grep -q 'give --start-from none' "$T/said" || run --start-from none
+! grep -q -- '--start-from none' "$T/said" || run --start-from none --check 8
 [ "$(cat $name)" = '&run dt=5 /' ] || wrong "the user's file $name now holds: $(cat $name)"
 right "the user's file is as it was"

@@ -8,7 +8,7 @@ put() { echo $1 >r.$1; [ -n "$CONTROL" ] || sha256sum r.$1 >>sums; }
 if mkdir ../died; then put 100; exit 1; fi
 put 103; put 207; put 300
 M
-run --watch 'r.{step}' -- sh -e ../model.sh >../log 2>&1; status=$?; cat ../log
+run --watch 'r.{step}' --start-from none --check 4 -- sh -e ../model.sh >../log 2>&1; status=$?; cat ../log
 [ $status != 124 ] || no_setup "timed out"
 [[ "$status $(steps durable)" == 0*300 ]] && right "the job went on"
 wrong "status $status: $(tail -n 1 ../log)"

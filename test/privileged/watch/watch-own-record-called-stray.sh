@@ -15,7 +15,7 @@ done
 [ -n "$CONTROL" ] || echo "30 summary" >>log
 echo $KEDGE_LAUNCH >>../ends
 SH
-timeout -k 5 110 "$K" run --dir "$T/k" --spares 1 --max-failures 1 --watch 'state.{step}' --output 'log={step} ' -- sh ../model & launcher=$!
+timeout -k 5 110 "$K" run --dir "$T/k" --spares 1 --max-failures 1 --watch 'state.{step}' --start-from none --check 'test -s "$1"' --output 'log={step} ' -- sh ../model & launcher=$!
 await holds list "any(c['step'] == 10 and c['state'] == 'durable' for c in j)"
 cluster kill node0
 wait $launcher; status=$?

@@ -16,7 +16,7 @@ if [ -e log ]; then
 fi
 for step in $(seq $((from + 1)) $1); do echo "$step row" >>log; echo $step >r.$step; done
 M
-job() { run --max-failures 1 --watch 'r.{step}' --output 'log={step} ' -- sh -e ../model.sh "$1"; }
+job() { run --max-failures 1 --watch 'r.{step}' --start-from none --check 2 --output 'log={step} ' -- sh -e ../model.sh "$1"; }
 job 3 || no_setup "the first run"
 job 6 >../log 2>&1; status=$?; cat ../log
 [[ "$status $(steps durable)" == 0*6 ]] && right "the job went on"

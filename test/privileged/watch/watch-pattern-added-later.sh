@@ -16,7 +16,7 @@ done
 M
 first=(--watch 'ocean.{step}') both=(--watch 'ocean.{step}' --watch 'ice.{step}') check='for f; do test -s "$f" || exit 1; done; : "$@"'
 control && first=("${both[@]}")
-run "${first[@]}" --check "$check" -- sh ../model.sh 3 || no_setup "the first run"
+run "${first[@]}" --start-from none --check "$check" -- sh ../model.sh 3 || no_setup "the first run"
 run "${both[@]}" --check "$check" -- sh ../model.sh 6; status=$?
 [ $status != 124 ] || no_setup "timed out"
 [ $status = 0 ] && [ "$(cat ice.6)" = 112 ] && right "the result is that of an unbroken run"

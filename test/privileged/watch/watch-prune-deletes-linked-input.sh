@@ -17,7 +17,7 @@ done
 M
 prune=--prune
 control && prune=
-run --watch 'day{step}/*.rst' $prune -- sh -e ../model.sh; status=$?
+run --watch 'day{step}/*.rst' --start-from none --check 10 $prune -- sh -e ../model.sh; status=$?
 [ $status != 124 ] || no_setup "timed out"
 left=$(ls ../archive/spin-up | paste -sd' ')
 [ "$left" = "ice.rst ocean.rst" ] && right "status $status, and the archive has its files"

@@ -13,9 +13,9 @@ for step in $steps; do
 done
 [ $KEDGE_LAUNCH != 1 ]
 M
-run --watch 'r.{step}' -- bash -e ../model.sh >../log 2>&1; status=$?
+run --watch 'r.{step}' --start-from none --check 5 -- bash -e ../model.sh >../log 2>&1; status=$?
 cat ../log
 [ "$status $(cat r.30)" = "0 1030" ] && right "the job ended with 0"
 grep -q 'earlier launch read' ../log || no_setup "the job gave $status"
-run --watch 'r.{step}' -- env KEDGE_LAUNCH=2 bash -e ../model.sh
+run --watch 'r.{step}' --start-from none --check 5 -- env KEDGE_LAUNCH=2 bash -e ../model.sh
 wrong "the job gave $status, and $? when it was run again: $(grep -m1 'earlier launch read' ../log)"

@@ -14,7 +14,7 @@ for day in range(day + 1, int(sys.argv[1]) + 1):
     with open(f"r.{day}", "w") as f:
         f.write(f"{day:9}\n")
 M
-job() { run --watch 'r.{time}' -- python3 ../model.py "$1" || no_setup "the run up to day $1"; }
+job() { run --watch 'r.{time}' --start-from none --check 10 -- python3 ../model.py "$1" || no_setup "the run up to day $1"; }
 job 1; job 5
 id=$(id_of 1) || no_setup "day 1 is not kept"
 note=()

@@ -12,7 +12,7 @@ while [ $step -lt $1 ]; do step=$((step + 10)) state=$((state + 10)); echo $stat
 sh ../await $step
 if [ -n "$CONTROL" ]; then echo $((state + 100)) >r.$step; else echo $((state + 100)) >new; mv new r.$step; fi
 M
-job() { run --watch 'r.{step}' --done 'done.{step}' -- sh ../model.sh "$1"; }
+job() { run --watch 'r.{step}' --start-from none --check 5 --done 'done.{step}' -- sh ../model.sh "$1"; }
 job 20 || right "the first run ended with $?"
 job 40 || right "the second run ended with $?"
 [ "$(cat r.40)" = 5240 ] && right "the result is right"

@@ -11,14 +11,14 @@ for step in range(step + 1, 7):
     field = array.array("q", (cell + 1 for cell in field))
     with open(f"r.{step}", "wb", 0) as f:
         f.truncate(16384), f.write(field[:1024])
-        if step == 4 and sys.argv[1:]: os.system("sh ../await 3"), os._exit(9)
+        if step == 4 and sys.argv[1:]: os.system("sh ../await 2"), os._exit(9)
         f.write(field[1024:])
 print("result", sum(field))
 M
-run --no-retry 9 --watch 'r.{step}' -- python3 ../model.py fail
-[[ $(steps durable) == *3 ]] || no_setup "the first run"
+run --no-retry 9 --watch 'r.{step}' --start-from none --check 16384 -- python3 ../model.py fail
+[[ $(steps durable) == *2 ]] || no_setup "the first run"
 control || op reset --yes || no_setup "the reset"
-run --watch 'r.{step}' -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
+run --watch 'r.{step}' --start-from none --check 16384 -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
 [ $status != 124 ] || no_setup "timed out"
 [ $status = 0 ] && grep -qx 'result 12288' ../log && right "the result is that of an unbroken run"
 [ $status != 0 ] && [ -z "$(steps durable)" ] && right "refused, with nothing saved"

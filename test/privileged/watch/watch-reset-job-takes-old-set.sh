@@ -17,11 +17,11 @@ done
 echo $heat >result
 SH
 control || touch ../crash
-run --watch 'state.{step}' -- sh ../model 1000 5 || no_setup "the trial gave $?"
+run --watch 'state.{step}' --start-from none --check 9 -- sh ../model 1000 5 || no_setup "the trial gave $?"
 "$K" reset --store "$S" --yes || no_setup "no reset"
 rm state.* sums result
 
-run --watch 'state.{step}' -- sh ../model 1 20; status=$?
+run --watch 'state.{step}' --start-from none --check 9 -- sh ../model 1 20; status=$?
 [ $status = 0 ] || wrong "the new experiment ends with $status"
 [ "$(cat result)" = 60 ] || wrong "status 0 with the result $(cat result) instead of 60: the experiment went on from a set of the trial that was reset"
 right "the result is 60"

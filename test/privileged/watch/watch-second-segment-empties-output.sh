@@ -11,7 +11,7 @@ segment() {
 }
 segment 1 4 && sh ../await 3 && segment 5 6
 SH
-run --watch 'state.{step}' --output 'log={step} ' -- sh ../script; status=$?
+run --watch 'state.{step}' --start-from none --check 'test -s "$1"' --output 'log={step} ' -- sh ../script; status=$?
 [ $status = 70 ] && right "the job is ended with 70"
 [ $status = 0 ] || no_setup "the job gave $status"
 rows=$(grep -rhx '[0-9] ' . | sort -u | xargs)

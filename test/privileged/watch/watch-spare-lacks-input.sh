@@ -25,7 +25,7 @@ done
 echo $state >result.$KEDGE_RANK
 M
 echo 5100 | tee ../local-h1/restart.100.0 >../local-h2/restart.100.1
-run --watch "$T/local/restart.{step}.{rank}" -- sh -e ../model.sh >../log 2>&1 & job=$!
+run --watch "$T/local/restart.{step}.{rank}" --start-from 100 -- sh -e ../model.sh >../log 2>&1 & job=$!
 await test -e ../started.1
 control || echo FROZEN >"$G/h2/freezer.state"
 wait $job; status=$?; cat ../log

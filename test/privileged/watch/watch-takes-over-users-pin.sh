@@ -10,7 +10,7 @@ for step in $(seq $((step + 1)) $((step + $1))); do echo $step >new; mv new stat
 M
 pattern=state
 ! control || pattern='state.{step}'
-job() { run --watch "$pattern" -- sh -e ../model.sh "$1" || no_setup "a run failed"; }
+job() { run --watch "$pattern" --start-from none --check 2 -- sh -e ../model.sh "$1" || no_setup "a run failed"; }
 job 1
 id=$(id_of 1) && op pin "$id" --note 'end of spin-up' || no_setup "the pin"
 job 4

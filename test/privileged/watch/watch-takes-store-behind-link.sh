@@ -6,7 +6,7 @@
 mkdir real; ln -s real scratch
 cd "$(control && echo real || echo scratch)" || no_setup "no directory"
 S=$PWD/run.0; new_store
-timeout -k 5 100 "$K" run --store "$S" --agent "--dir $T/disk" --watch 'run.{step}/*' --check 'true "$@"' --prune -- \
+timeout -k 5 100 "$K" run --store "$S" --agent "--dir $T/disk" --watch 'run.{step}/*' --start-from none --check 'true "$@"' --prune -- \
   sh -c 'for i in 1 2 3; do mkdir run.$i; echo state >run.$i/state; done' </dev/null >"$T/log" 2>&1
 status=$?
 cat "$T/log"; ls . "$S"

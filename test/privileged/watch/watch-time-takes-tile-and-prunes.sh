@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 pattern='ocn.{time}.nc'
 control && pattern='ocn.{time}.????.nc'
-job() { run --watch "$pattern" --prune -- sh -c "$1"; }
+job() { run --watch "$pattern" --start-from none --check 'test -s "$1"' --prune -- sh -c "$1"; }
 job 'for tile in 0 1 2 3; do echo $tile >ocn.2001-01-01.000$tile.nc; done'; status=$?
 [ $status != 124 ] || no_setup "timed out"
 job true

@@ -13,7 +13,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP * 4 + 1)) 16); do
   [ $step != 12 ] || [ -e ../crashed ] || { sh ../await 2; touch ../crashed; exit 1; }
 done
 SH
-run --watch 'restart_{time}' --output 'rows=Time = {time}' -- sh ../model >"$T/log" 2>&1 || no_setup "the job: $(cat "$T/log")"
+run --watch 'restart_{time}' --start-from none --check 'test -s "$1"' --output 'rows=Time = {time}' -- sh ../model >"$T/log" 2>&1 || no_setup "the job: $(cat "$T/log")"
 grep -q 'resumed from .*(step 2)' "$T/log" || no_setup "the job did not resume from 0.8"
 [ "$(wc -l <rows) $(sort -u rows | wc -l)" = "16 16" ] && right "each row comes once"
 wrong "status 0, and the output has the times $(cut -c 8- rows | xargs)"

@@ -26,7 +26,7 @@ fill()
 print(total, file=open("result", "w"))
 M
 mkdir sets/r.0; printf %016d 100 >sets/r.0/state
-run --watch 'sets/r.{step}/state' -- sh -c 'python3 ../model.py || { timeout 8 sh ../await 3; false; }' >../log 2>&1; status=$?; cat ../log
+run --watch 'sets/r.{step}/state' --start-from 0 -- sh -c 'python3 ../model.py || { timeout 8 sh ../await 3; false; }' >../log 2>&1; status=$?; cat ../log
 [ $status != 124 ] || no_setup "timed out"
 [ "$status $(cat result)" = "0 121" ] && right "the torn set was not saved"
 wrong "status $status with the sum $(cat result), not 121"

@@ -24,7 +24,7 @@ fill()
 print(total, file=open("result", "w"))
 M
 mkdir r.0; printf %016d 100 >r.0/state
-run --watch 'r.{step}/state' -- sh -c 'python3 ../model.py || { touch ../dead; timeout 8 sh ../await 3; false; }' >../log 2>&1 & job=$!
+run --watch 'r.{step}/state' --start-from 0 -- sh -c 'python3 ../model.py || { touch ../dead; timeout 8 sh ../await 3; false; }' >../log 2>&1 & job=$!
 descendants() { local child; for child in $(pgrep -P "$1"); do echo "$child"; descendants "$child"; done; }
 await test -e ../at-3
 for pid in $(descendants $job); do [[ $(tr '\0' '\n' <"/proc/$pid/cmdline" | sed -n 2p) != watch* ]] || watcher=$pid; done

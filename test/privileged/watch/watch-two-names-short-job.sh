@@ -5,10 +5,10 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 names='1 2 1'
 control && names='1 2 3'
-run --watch 'r.{step}' -- bash -c "day=10; for name in $names; do echo day \$((day += 10)) >r.\$name; sleep 3; done"; status=$?
+run --watch 'r.{step}' --start-from none --check 7 -- bash -c "day=10; for name in $names; do echo day \$((day += 10)) >r.\$name; sleep 3; done"; status=$?
 [ $status != 124 ] || no_setup "timed out"
 [ $status = 0 ] || right "status $status"
 rm r.*
-run --watch 'r.{step}' -- true
+run --watch 'r.{step}' --start-from none --check 7 -- true
 grep -qx 'day 40' r.* && right "the last restart came back"
 wrong "status 0 after day 40, and a restore gives $(cat r.*)"

@@ -18,7 +18,7 @@ for step in range(step + 1, 4):
 if first: os.system("timeout 20 sh ../await 2"), os._exit(1)
 print("result", sum(field))
 M
-run --watch 'r.{step}' -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
+run --watch 'r.{step}' --start-from none --check 16384 -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
 [ $status != 124 ] || no_setup "timed out"
 [ $status = 0 ] && grep -qx 'result 6144' ../log && right "the result is that of an unbroken run"
 [ $status != 0 ] && [ -z "$(steps durable)" ] && right "refused, with nothing saved"

@@ -19,7 +19,7 @@ M
 echo 5100 >restart.100
 sets="$PWD/restart.{step}"
 control && sets="restart.{step}"
-run --watch "$sets" --output 'history={step} ' -- sh ../model.sh >../log 2>&1; status=$?
+run --watch "$sets" --start-from 100 --output 'history={step} ' -- sh ../model.sh >../log 2>&1; status=$?
 cat ../log
 [ $status != 124 ] || no_setup "timed out"
 [ $status = 0 ] && [ "$(cat restart.130)" = 5130 ] && right "the job went on from its input"

@@ -17,7 +17,7 @@ touch done
 END
 run() {
   exec kedge run --store "$S" --hosts "$1" --shell ssh --agent "--topology $T/racks.txt $2" \
-    --watch 'state.{step}' --done 'end.{step}' --output 'log={step} ' -- sh -e ../each.sh
+    --watch 'state.{step}' --start-from none --check 1000000 --done 'end.{step}' --output 'log={step} ' -- sh -e ../each.sh
 }
 run a1,b1 "--drain-rate 100kB/s" >../first 2>&1 & launcher=$!
 within 60 grep -q 'draining checkpoint .* (step 30' ../first || no_setup "$(cat ../first)"

@@ -9,7 +9,7 @@ step=$((KEDGE_RESTORED_STEP + 1))
 echo "state $step" >state.$step && ln -s survey/depths depths.$step
 SH
 mine "mkdir -m 700 survey; echo private soundings >survey/depths"
-job() { run --watch 'state.{step}' --watch 'depths.{step}' -- sh ../model || no_setup "the job: $(cat "$T/log")"; }
+job() { run --watch 'state.{step}' --watch 'depths.{step}' --start-from none --check 26 -- sh ../model || no_setup "the job: $(cat "$T/log")"; }
 job
 [ -z "$(exposed "private soundings")" ] || no_setup "open from the start"
 control || mine "rm state.1 depths.1"

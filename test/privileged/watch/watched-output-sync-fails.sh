@@ -20,7 +20,7 @@ for s in $(seq $((KEDGE_RESTORED_STEP + 1)) 4); do
   [ $s = $((KEDGE_RESTORED_STEP + 1)) ] || sh ../await $((s - 1))
 done
 M
-job() { run --watch 'state.{step}' --check 'test -s "$1"' --output 'out/log=step {step}' -- sh model.sh >../log 2>&1; rc=$?; cut -c1-220 ../log; }
+job() { run --watch 'state.{step}' --start-from none --check 'test -s "$1"' --output 'out/log=step {step}' -- sh model.sh >../log 2>&1; rc=$?; cut -c1-220 ../log; }
 job
 control || grep -q 'some of an output may be lost' ../log || wrong "the launch whose sync failed went on"
 rm -f pool/ballast

@@ -15,7 +15,7 @@ echo mesh | tee r.0/mesh/{points,faces}
 ln -s ../r.0/mesh r.1/mesh; echo 1 >r.1/state
 first=${OLD:?}/bin/kedge
 ! control || first=$K
-K=$first run --watch 'r.{step}' -- sh -e ../model.sh 3 || no_setup "the first run"
+K=$first run --watch 'r.{step}' ${CONTROL:+--start-from 1} -- sh -e ../model.sh 3 || no_setup "the first run"
 run --max-failures 1 --watch 'r.{step}' -- sh -e ../model.sh 6 >../log 2>&1; status=$?; cat ../log
 [ $status != 124 ] || no_setup "timed out"
 [[ "$status $(steps durable)" == 0*6 ]] && right "the job went on"

@@ -6,7 +6,7 @@
 cat > ../model.sh <<'M'
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) "$2"); do echo "$1 $step" >>log.txt; sleep 0.5; echo state >restart.$step; done
 M
-job() { run --watch 'restart.{step}' --output "log.txt$mark" -- sh ../model.sh "$@" </dev/null; }
+job() { run --watch 'restart.{step}' ${CONTROL:+--start-from none --check 6} --output "log.txt$mark" -- sh ../model.sh "$@" </dev/null; }
 must() { "$K" "$1" --store "$T/store" "${@:2}" || no_setup "$1 failed"; }
 mark='=* {step}' first=${OLD:?}/bin/kedge first_mark=
 [ -z "$CONTROL" ] || first=$K first_mark=$mark

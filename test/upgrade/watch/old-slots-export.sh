@@ -20,6 +20,6 @@ done
 timeout 100 "$K" run --dir "$T/k" --launcher --ranks 2 --watch 'r.{step}' -- true >log 2>&1 </dev/null
 [ $? = 70 ] && grep 'kedge export' log || wrong "a slot was taken for a step"
 mkdir next; cp out/rank*/files/r.1 next/r.3; cd next; new_store "$T/next"
-KEDGE_SOCKET=$T/own.sock timeout 100 "$K" run --store "$T/next" --agent "--dir $T/disk" --watch 'r.{step}' -- \
+KEDGE_SOCKET=$T/own.sock timeout 100 "$K" run --store "$T/next" --agent "--dir $T/disk" --watch 'r.{step}' --start-from 3 -- \
   sh -c 'cp r.$KEDGE_RESTORED_STEP r.$((KEDGE_RESTORED_STEP + 1))' </dev/null && cmp r.4 ../r.1 && right "each export is whole, and the job went on"
 wrong "the job did not go on from its renamed files"

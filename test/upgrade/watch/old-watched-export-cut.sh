@@ -10,7 +10,7 @@ cat >model <<'END'
 for step in 1 2; do head -c 100000 /dev/urandom >r.$step; sleep 0.5; done
 END
 chmod +x model; mkdir first second
-watched() { (cd "$1" && timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'r.{step}' -- ../model 2>&1); }
+watched() { (cd "$1" && timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'r.{step}' ${CONTROL:+--start-from none --check 100000} -- ../model 2>&1); }
 [ -n "$CONTROL" ] || K=${OLD:?}/bin/kedge
 pair_up && watched first >log && op export out && pair_down || no_setup "$(cat log)"
 rm -rf k; K=$P/bin/kedge

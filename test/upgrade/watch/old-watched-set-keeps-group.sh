@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 first=${OLD:?}/bin/kedge
 ! control || first=$K
-K=$first run --watch 'r.{step}' -- sh -ec 'umask 027; echo state >new; chgrp 61200 new; mv new r.1' || no_setup "the first run"
+K=$first run --watch 'r.{step}' ${CONTROL:+--start-from none --check 6} -- sh -ec 'umask 027; echo state >new; chgrp 61200 new; mv new r.1' || no_setup "the first run"
 : >r.1
 run --watch 'r.{step}' -- true || no_setup "the second run"
 found="$(cat r.1) $(stat -c '%a %g' r.1)"
