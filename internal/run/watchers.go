@@ -168,8 +168,12 @@ func (s *site) startWatchers(w *watchers, p supervisor.Plan, env []string) error
 			links[node] = link
 		}
 	}
+	ranks := map[*pb.Hello][]int{}
+	for rank, node := range p.ByRank() {
+		ranks[node] = append(ranks[node], rank)
+	}
 	for _, node := range p.Nodes {
-		w.nodes = append(w.nodes, watched.Node{Name: s.watcherName(node), Socket: node.Socket, Link: links[node]})
+		w.nodes = append(w.nodes, watched.Node{Name: s.watcherName(node), Socket: node.Socket, Ranks: ranks[node], Link: links[node]})
 	}
 	return nil
 }

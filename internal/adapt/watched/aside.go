@@ -32,6 +32,7 @@ func (w *watcher) moveAside(stale map[string][]string) (notes []string, err erro
 		} else if err = vfs.Unlocked(func() error { return os.Rename(path, to) }, filepath.Dir(path), path); err != nil {
 			break
 		}
+		w.movedAside = append(w.movedAside, path)
 	}
 	for _, dir := range slices.Sorted(maps.Keys(made)) {
 		err = cmp.Or(err, os.Rename(filepath.Join(dir, filling), filepath.Join(dir, aside)))

@@ -40,6 +40,7 @@ type Config struct {
 // Node is where a watcher runs, as Serve under that name. Nodes may share a Link.
 type Node struct {
 	Name, Socket string
+	Ranks        []int // the program's that run there
 	Link         *Link
 }
 
@@ -64,6 +65,7 @@ type Session struct {
 	stirred         bool        // some node's sets have changed since the last look
 	ended           bool        // the program has exited with 0
 	shared          []string    // directories
+	moved           []string    // aside, before the launch
 	step            int64       // of the newest checkpoint, or -1
 	began, lasted   int64       // the step that was restored, and how many sets the launch that saved it had written
 	world           world       // as last reported
@@ -175,6 +177,7 @@ func (s *Session) hear(a arrival) error {
 			s.Say("more files were kept in the same way")
 		}
 	}
+	s.moved = append(s.moved, a.Moved...)
 	for _, path := range a.Strays {
 		s.strays.note(path)
 	}
@@ -273,8 +276,8 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	samples := s.sampleRestored(fetched)
-	observing, err := s.ask(ctx, func(i int) order { return order{Verb: observe, Key: floor, Paths: samples[i]} })
+	samples, moved := s.sampleRestored(fetched), s.movedByNode()
+	observing, err := s.ask(ctx, func(i int) order { return order{Verb: observe, Key: floor, Paths: samples[i], Moved: moved[i]} })
 	if err == nil {
 		s.fixed.saved, err = s.present(observing)
 	}

@@ -20,38 +20,39 @@ import (
 // watcher carries out a Session's orders on one node.
 type watcher struct {
 	greeting
-	matcher   matcher
-	k         keeper
-	connect   func(client.Options) (keeper, error)
-	processes func() []string // the program's on this node, as directories in /proc
-	vacate    func() error    // returns once no process can write to the files
-	shared    []string
-	news      chan struct{} // a file has been renamed
-	lister    *lister
-	poll      <-chan time.Time           // nil until the program may start
-	told      time.Time                  // of the lister's last change that the Session knows of
-	renames   *renames                   // to a fixed name
-	present   stamp                      // of the file with that name, at the last poll
-	readers   events                     // of the restored files
-	saved     *record                    // that was restored
-	replaced  map[string]*rights.Holders // of the files that were in its way, since 0.5.0 saved none
-	given     map[identity]bool          // those of its files that are watched for a reader
-	first     []*firststart.Keeper       // of the start notes, until a set is saved
-	signing   chan struct{}              // is full while a watcher that leaves is ending those, or is copying an output
-	begunAnew []string                   // the outputs that an earlier launch wrote over, while there is no checkpoint
-	brought   string                     // a restart file that the user has brought to any node, while there is none
-	trials    trials
-	rotations rotations
-	observing bool // the program may have started
-	inspected inspection
-	verdicts  map[string]verdict  // by key
-	searches  map[string]searches // by output
-	rhythms   rhythms             // by output, after the loss of a node
-	staged    staging
-	last      savedSet
-	marks     map[string]mark // of the outputs in this node's care, at the last set
-	marked    map[string]stamp
-	recounts  map[string]recount
+	matcher    matcher
+	k          keeper
+	connect    func(client.Options) (keeper, error)
+	processes  func() []string // the program's on this node, as directories in /proc
+	vacate     func() error    // returns once no process can write to the files
+	shared     []string
+	news       chan struct{} // a file has been renamed
+	lister     *lister
+	poll       <-chan time.Time           // nil until the program may start
+	told       time.Time                  // of the lister's last change that the Session knows of
+	renames    *renames                   // to a fixed name
+	present    stamp                      // of the file with that name, at the last poll
+	readers    events                     // of the restored files
+	saved      *record                    // that was restored
+	replaced   map[string]*rights.Holders // of the files that were in its way, since 0.5.0 saved none
+	given      map[identity]bool          // those of its files that are watched for a reader
+	first      []*firststart.Keeper       // of the start notes, until a set is saved
+	signing    chan struct{}              // is full while a watcher that leaves is ending those, or is copying an output
+	begunAnew  []string                   // the outputs that an earlier launch wrote over, while there is no checkpoint
+	brought    string                     // a restart file that the user has brought to any node, while there is none
+	movedAside []string                   // since the last report
+	trials     trials
+	rotations  rotations
+	observing  bool // the program may have started
+	inspected  inspection
+	verdicts   map[string]verdict  // by key
+	searches   map[string]searches // by output
+	rhythms    rhythms             // by output, after the loss of a node
+	staged     staging
+	last       savedSet
+	marks      map[string]mark // of the outputs in this node's care, at the last set
+	marked     map[string]stamp
+	recounts   map[string]recount
 }
 
 // keeper is what a watcher needs of the client library.
@@ -121,6 +122,7 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 		case o := <-orders:
 			r, err = w.obey(ctx, o)
 			r.Answer, r.Parting = true, o.Verb >= census
+			r.Moved, w.movedAside = w.movedAside, nil
 		}
 		if err != nil {
 			r.Failed, r.Code = err.Error(), errcode.CodeOf(err)
@@ -183,6 +185,9 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case settle:
 		return w.settle(o.Key, o.Certain)
 	case observe:
+		for _, path := range o.Moved {
+			refreshName(path)
+		}
 		return w.observe(o.Key, o.Paths)
 	case list:
 		return w.list(o.Ended)

@@ -66,6 +66,7 @@ type order struct {
 	Superseded []string         // commit and release: the labels of the sets to prune
 	Slices     []slice          // stage: to copy; prepare and publish: one of each file to put back
 	Paths      []string         // sorted. prepare: files that are in place; fill: that are not; observe: restored ones
+	Moved      []string         // observe: shared names that the first node has moved aside
 	Lengths    map[string]int64 // reinspect: of the outputs in this node's care
 }
 
@@ -90,6 +91,7 @@ type report struct {
 	Code    errcode.Code // of that
 	Gone    bool         // some watcher has, and it is not known which
 	Notes   []string     // for the job's log
+	Moved   []string     // the names that it has moved aside
 
 	Sees      []string // fetch: the directories in which it found the first node's sign
 	Saved     *record  // fetch: nil if the job has no checkpoint
