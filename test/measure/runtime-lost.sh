@@ -10,7 +10,9 @@
 # shellcheck disable=SC1091,SC2154 # like the script tests, it has their library and a directory of its own
 . "$(dirname "$0")/../lib/lib.sh" local
 build runtime-lost.c
-watch=(); [ -z "$WATCHED" ] || { watch=(--watch 'restart.{step}' --start-from none --check 'test -s "$1"' --prune); SETUP=${SETUP:-0}; }
+watch=()
+# shellcheck disable=SC2016 # the check's own shell expands it
+[ -z "$WATCHED" ] || { watch=(--watch 'restart.{step}' --start-from none --check 'test -s "$1"' --prune); SETUP=${SETUP:-0}; }
 export SETUP=${SETUP:-2}
 
 allocate() { cluster up --nodes 5 --racks 5 --store-rate 2MB/s -- --interval 4s; }
