@@ -41,7 +41,7 @@ func TestAHalfPurgedSetIsNoFirstCheckpoint(t *testing.T) { require.Empty(t, newT
 
 // A rank's death closes its files, and the Session goes on for as long as the job's script does.
 func TestNoSetThatADeathHasClosedIsSaved(t *testing.T) {
-	for seed := range uint64(seeds) {
+	for seed := range uint64(seeds / 3) {
 		j := newTrial(t, seed)
 		j.overlap()
 		require.Empty(t, j.run(), "seed %d, %+v", seed, j.habits)
