@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,9 +9,9 @@ import (
 )
 
 func init() {
-	var step *int64
+	var by stepOption
 	var pinNewer bool
-	flags := addConsoleCommand(&cobra.Command{
+	cmd := addConsoleCommand(&cobra.Command{
 		Use:   "rollback {ID | --step N}",
 		Short: "Go back to an older checkpoint",
 		Long: `Go back to an older checkpoint: its data is committed again under a new ID.
@@ -24,16 +22,12 @@ Newer checkpoints are deleted as the job goes on, unless they are pinned.
 With no agents running, it goes back to a checkpoint that the store has.
 --step takes a checkpoint that was passed over only if running agents know that the job
 has not reached that step again. Otherwise, give its ID.`,
-		Example: `  kedge rollback --store /scratch/job1 1000000042
+		Example: `  kedge rollback --store /scratch/job1 538812345000042
   kedge rollback --step 36000 --pin-newer`,
-		Args: cobra.MaximumNArgs(1),
+		Args: by.exactlyOne,
 	}, 0, func(ctx context.Context, c *console.Console, id uint64) error {
-		return c.Rollback(ctx, id, step, pinNewer)
-	}).Flags()
-	flags.Func("step", "go back to the checkpoint of step `N`", func(text string) error {
-		n, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64)
-		step = &n
-		return err
+		return c.Rollback(ctx, id, by.step, pinNewer)
 	})
-	flags.BoolVar(&pinNewer, "pin-newer", false, "pin the checkpoints that it leaves behind")
+	by.addTo(cmd, "go back to the checkpoint of step `N`")
+	cmd.Flags().BoolVar(&pinNewer, "pin-newer", false, "pin the checkpoints that it leaves behind")
 }

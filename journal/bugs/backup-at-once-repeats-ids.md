@@ -1,4 +1,4 @@
-# IDs come again if a backup is put back within ten minutes of a start of the agents, and nobody runs `kedge recover`
+# IDs came again if a backup is put back within ten minutes of a start of the agents, and nobody runs `kedge recover`
 
 Script: `test/e2e/backup/backup-at-once-repeats-ids.sh`.
 
@@ -8,6 +8,8 @@ Script: `test/e2e/backup/backup-at-once-repeats-ids.sh`.
 
 **Cause.** Only the clock tells this run from the one that saved step 20, and epochs follow it in steps of ten minutes. A log of 0.5.0 has no time to count those from, and a tester saw an ID come again with such a backup after 21 minutes.
 
-**Fix.** None is complete, and the script is expected to fail. [The pace of the epochs](../epochs-and-the-clock.md) ended the case in which time has passed.
+**A first attempt.** With a pace of one epoch a second, the script passed five times of five. But `TestWrongClocksDoNotUseUpTheEpochs` then reached epoch 315,360,066, and there are only 2^23. Even right clocks would use them up in 97 days, which a job of 76 days can take with its time in the queue. The change was undone.
 
-**What was built.** With a pace of one epoch a second, the script passed five times of five. But `TestWrongClocksDoNotUseUpTheEpochs` then reached epoch 315,360,066, and there are only 2^23. Even right clocks would use them up in 97 days, which a job of 76 days can take with its time in the queue. The change was undone.
+**Fix.** An epoch has a million IDs, and not a billion, so its number can be [the time of its claim](../epochs-and-the-clock.md), to 60 ms.
+
+**Tests.** The script passes, and so does `backup-from-before-recover-lowers-ids.sh`. Both fail on 0.6.0. The simulation now demands that IDs rise across every backup, and catches the planted bug `backup-repeats-ids`.

@@ -87,7 +87,9 @@ func TestClustersOfEveryFormatResume(t *testing.T) {
 			}
 			require.Equal(t, []int64{10, 30}, pinned)
 			job("50", "saved")
-			do(&pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+			drained := do(&pb.Command{Verb: pb.Command_DRAIN, Wait: true}).Checkpoints[0]
+			require.EqualValues(t, 50, drained.Step)
+			require.Greater(t, drained.Id, ids[40])
 			require.Empty(t, do(&pb.Command{Verb: pb.Command_VERIFY}).Findings)
 			for _, step := range []int64{30, 10} {
 				do(&pb.Command{Verb: pb.Command_ROLLBACK, Id: ids[step]})

@@ -18,6 +18,12 @@ holds() { [ "$(ask "$1" "bool($2)")" = True ]; }
 steps() { op list --json "${@:2}" 2>/dev/null | python3 -S -c "import json,sys; print(*[c['step'] for c in json.load(sys.stdin) if c['state']=='$1'])"; }
 # id_of STEP: prints the ID of the oldest checkpoint of that step.
 id_of() { op list --json 2>/dev/null | python3 -S -c "import json,sys; print([c['id'] for c in json.load(sys.stdin) if c['step']==$1][0])"; }
+# first_id_in EPOCH: prints the first ID that an epoch gives.
+first_id_in() { echo $(($1 * 1000000 + 1)); }
+# clock_was_fast: leaves the trace of an epoch from 2039, numbered $fast_epoch. The store's later epochs then count on from that, one by one,
+# so a script can know their IDs beforehand, and they come again after a backup is put back.
+fast_epoch=7000000000
+clock_was_fast() { mkdir -p "$S/lease" && touch "$S/lease/$fast_epoch" || no_setup "no lease"; }
 # choose STEP: waits until the status asks which side of a fork the job goes on from, and rolls back to the one of that step.
 choose() {
   local id

@@ -117,12 +117,14 @@ func TestEventsAndMetricsFollowTheLeader(t *testing.T) {
 	log := events(t, whole)
 	require.True(t, slices.ContainsFunc(log, func(e event) bool { return e.Kind == "restore" && e.Step == 10 }))
 	require.Equal(t, log[3], events(t, s.says("events", "--after", fmt.Sprintf("%d:%d", log[2].Epoch, log[2].Serial)))[0])
-	require.Contains(t, s.kedge("events", "--after", "99:1").exits(2).err.String(), "before epoch 99")
+	require.Contains(t, s.kedge("events", "--after", "9000000000:1").exits(2).err.String(), "before epoch 9000000000")
 
 	require.NoError(t, s.Kill("all"))
 	require.NoError(t, s.Start(t.Context(), "all"))
-	follow.await(&follow.out, "epoch 2 started").interrupt().exits(0)
-	scrapeShows(printed["token"], "\nkedge_epoch 2\n")
+	second := events(t, s.says("events"))[0].Epoch
+	require.Greater(t, second, log[0].Epoch)
+	follow.await(&follow.out, fmt.Sprintf("epoch %d started", second)).interrupt().exits(0)
+	scrapeShows(printed["token"], fmt.Sprintf("\nkedge_epoch %v\n", float64(second)))
 	board.interrupt().exits(0)
 	log = events(t, follow.out.String())
 	for i, e := range log[1:] {

@@ -15,7 +15,7 @@ func (c editor) commit(op *pb.Entry_Commit, command uint64) {
 	c.LastId++
 	k := &pb.Checkpoint{Record: op.Record, Version: c.Version, Health: &pb.Checkpoint_Health{}}
 	k.Record.Id, k.Record.EpochNonce, k.Record.LogEntry = c.LastId, c.Stored.Nonce, c.Stored.Number
-	k.Record.Ancestry = ancestry(c.Stored)
+	k.Record.Epoch, k.Record.Ancestry = c.Stored.Epoch, ancestry(c.Stored)
 	gap := &pb.Gap{After: k.Record.Parent, Before: c.LastId, Command: command, Pins: op.PinNewer}
 	if source := c.cat().Find(op.CopyOf); source != nil {
 		gap.Ancestors = c.cat().History().foreignAncestors(source)
@@ -63,7 +63,7 @@ func (c editor) save(k *pb.Checkpoint) {
 // noteWentOn gives up what only earlier epochs knew of, if k is a run's save in this one that the job may hear of.
 // One that is withheld passes nothing over yet, and a later epoch may never learn of it.
 func (c editor) noteWentOn(k *pb.Checkpoint) {
-	if id := k.Record.Id; !k.Saved() || k.Record.Run == 0 || EpochOf(id) < c.cat().Epoch() || c.cat().Withheld(id) {
+	if id := k.Record.Id; !k.Saved() || k.Record.Run == 0 || c.cat().Inherited(id) || c.cat().Withheld(id) {
 		return
 	}
 	c.HasSaved = true
@@ -84,7 +84,7 @@ func (c Catalog) Adoptable(record *pb.Record) bool {
 	if c.History().Foreign(record) {
 		fits = (next.Job == record.Job || !c.History().turnedFrom(record)) && c.Find(id) == nil
 	}
-	return fits && EpochOf(id) < c.Epoch() && id > next.ResetAt && Unread(c.Find(id)) && !slices.Contains(c.Collected, id)
+	return fits && c.Inherited(id) && id > next.ResetAt && Unread(c.Find(id)) && !slices.Contains(c.Collected, id)
 }
 
 // Unread reports whether k is nil, or is known only by its ID because its manifest could not be read.
@@ -119,8 +119,8 @@ func (c editor) adopt(record *pb.Record) {
 func (c editor) startDrain(drain *pb.Drain) {
 	c.Drain = drain
 	if k := c.cat().Find(drain.Id); k != nil && k.Dir == "" {
-		c.Serial++
-		k.Dir, k.Written = ledger.Dir(drain.Id, c.Serial), make([]bool, len(k.Record.Bundles))
+		c.LastDrain++
+		k.Dir, k.Written = ledger.Dir(drain.Id, c.LastDrain), make([]bool, len(k.Record.Bundles))
 		c.NextChanged = true
 	}
 }
@@ -195,7 +195,7 @@ func (c editor) collect(id uint64) {
 		c.Next.Outdated = max(c.Next.Outdated, id)
 	}
 	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)
-	if EpochOf(id) < c.cat().Epoch() {
+	if c.cat().Inherited(id) {
 		c.Collected = append(c.Collected, id)
 	}
 }

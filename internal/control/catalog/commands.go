@@ -53,6 +53,10 @@ func CheckNote(note string) error {
 // Decide works out a PIN, UNPIN, ROLLBACK, RESET or KEEP, and changes nothing.
 func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 	change := &Change{ID: command.Id}
+	takesID := command.Verb == pb.Command_RESET || command.Verb == pb.Command_ROLLBACK
+	if err := c.IDs().Need(); err != nil && takesID {
+		return nil, err
+	}
 	if command.Verb == pb.Command_RESET {
 		if !slices.Contains(c.Next.Resets, command.Nonce) {
 			change.add(&pb.Entry{Op: &pb.Entry_ResetJob{ResetJob: true}, Command: command.Nonce}, &pb.Event{Kind: "reset"})

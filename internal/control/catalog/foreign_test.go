@@ -8,6 +8,9 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
+// epochSpan is the IDs of a counted epoch, which is what these tests have.
+const epochSpan = 1_000_000_000
+
 func TestWhatAnEarlierReleaseLeftIsBelievedOnlyOfEpochsThatItLedInThisLog(t *testing.T) {
 	entry := &pb.Ledger{Number: 9, Epoch: 2, Nonce: 20}
 	claim := func(epoch uint64) {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -58,13 +59,13 @@ func (c History) turnedFrom(record *pb.Record) bool {
 		}
 	}
 	// What a backup brings may be from before the other history began, and is then no choice against it.
-	return EpochOf(latest) > c.partedIn(record) && (latest >= c.Next.Recovered.GetBefore() || latest > record.Id) && c.chosenAfter(latest) >= record.TakenUnixMs
+	return latest >= c.partedAt(record) && (latest >= c.Next.Recovered.GetBefore() || latest > record.Id) && c.chosenAfter(latest) >= record.TakenUnixMs
 }
 
 // chosenAfter returns a time that came before the job's latest save, rollback or reset. The IDs of two histories do not tell which is the later.
 func (c History) chosenAfter(latest uint64) (unixMs int64) {
 	for _, e := range c.Next.Epochs {
-		if e.Number <= EpochOf(latest) {
+		if ledger.BaseID(e.Number) <= latest {
 			unixMs = max(unixMs, e.AfterUnixMs)
 		}
 	}
@@ -108,15 +109,15 @@ func (c History) foreignAncestors(source *pb.Checkpoint) (ids []uint64) {
 	return ids
 }
 
-// partedIn returns the last epoch that a foreign record's history may share with the log's.
-func (c History) partedIn(record *pb.Record) uint64 {
-	epochs := append(slices.Clone(record.Ancestry), &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce})
+// partedAt returns the first ID after the epochs that a foreign record's history may share with the log's.
+func (c History) partedAt(record *pb.Record) uint64 {
+	epochs := append(slices.Clone(record.Ancestry), &pb.Epoch{Number: ledger.EpochOf(record), Nonce: record.EpochNonce})
 	for _, e := range slices.Backward(epochs) {
 		if !foreignEpoch(c.Next, e.Number, e.Nonce, 0) {
-			return e.Number
+			return ledger.LastID(e.Number) + 1
 		}
 	}
-	return max(epochs[0].Number, 1) - 1
+	return ledger.BaseID(epochs[0].Number)
 }
 
 // FoundNote is on the pins that stand in for those of a lost part of the store log.

@@ -47,9 +47,6 @@ func (c History) OnNodesOnly() []uint64 {
 	return ids
 }
 
-// LastIDBefore returns the highest ID that an earlier epoch can have given.
-func LastIDBefore(epoch uint64) uint64 { return epoch*epochSpan - 1 }
-
 // disownRoster keeps a donor that takes the job back from waiting for the first few nodes of this epoch, as if they were its own.
 func (c editor) disownRoster() {
 	if c.NewAllocation && c.Next.Handover != nil {

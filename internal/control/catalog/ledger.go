@@ -18,7 +18,7 @@ func (c editor) numberNextLedger() {
 	}
 	c.pruneNotices()
 	entry := proto.CloneOf(c.Next)
-	entry.Number, entry.Roster, entry.LastDrain = c.Stored.Number+1, c.Members, c.Serial
+	entry.Number, entry.Roster, entry.LastDrain = c.Stored.Number+1, c.Members, c.LastDrain
 	if entry.Handover != nil {
 		entry.Handover.Kept = c.cat().History().OnNodesOnly()
 	}

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -13,6 +14,9 @@ const keptMissed = 64
 
 // neverSaved is the reason that an owed pin gives, if nothing else has become of it.
 const neverSaved = pb.PinMissed + "its run or one of its agents ended before the checkpoint was saved"
+
+// debts is the view of a catalog that judges the pins which the job owes.
+type debts Catalog
 
 func hasMiss(n *pb.Notices, m *pb.MissedPin) bool {
 	return slices.ContainsFunc(n.GetMissed(), func(other *pb.MissedPin) bool {
@@ -24,17 +28,17 @@ func sameCall(a, b *pb.MissedPin) bool { return a.Seq == b.Seq && a.Run == b.Run
 
 // MissedPins returns the pins that the job has missed or still owes, and has not made good, oldest first.
 func (c Catalog) MissedPins() []*pb.MissedPin {
-	return slices.DeleteFunc(slices.Clone(c.Next.MissedPins), c.madeGood)
+	return slices.DeleteFunc(slices.Clone(c.Next.MissedPins), debts(c).madeGood)
 }
 
-func (c Catalog) madeGood(m *pb.MissedPin) bool {
+func (c debts) madeGood(m *pb.MissedPin) bool {
 	return m.Closed || m.Owed && c.decided(m) || !m.More && slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool {
 		return c.pinsStep(k, m.Step) && !slices.Contains(m.Unlike, k.Record.Id)
 	})
 }
 
 // decided reports whether another notice says that an owed call was saved, or why it was skipped.
-func (c Catalog) decided(m *pb.MissedPin) bool {
+func (c debts) decided(m *pb.MissedPin) bool {
 	return c.savedPin(m) || slices.ContainsFunc(c.Next.MissedPins, func(other *pb.MissedPin) bool { return !other.Owed && sameCall(other, m) })
 }
 
@@ -46,18 +50,18 @@ func (c Catalog) DebtUnstored(seq uint64) bool {
 	return slices.ContainsFunc(c.Unstored.GetMissed(), func(m *pb.MissedPin) bool { return m.More || m.Seq == seq && m.RunId == c.Run.GetId() })
 }
 
-func (c Catalog) pinsStep(k *pb.Checkpoint, step int64) bool {
-	return k.Record.Step == step && alive(k) && c.Pinned(k.Record.Id)
+func (c debts) pinsStep(k *pb.Checkpoint, step int64) bool {
+	return k.Record.Step == step && alive(k) && Catalog(c).Pinned(k.Record.Id)
 }
 
 // ofThisRun reports whether the current run took k, or restored its state.
-func (c Catalog) ofThisRun(k *pb.Checkpoint) bool {
-	return k.Record.Run == c.Run.Origin || SameData(k, c.Find(c.Run.Restored))
+func (c debts) ofThisRun(k *pb.Checkpoint) bool {
+	return k.Record.Run == c.Run.Origin || SameData(k, Catalog(c).Find(c.Run.Restored))
 }
 
 // Owe returns the entry that records a pinned call of the current run before it is saved, or nil if none is needed.
 func (c Catalog) Owe(seq uint64, step int64) *pb.Entry {
-	m := c.newMiss(seq, step, neverSaved, true)
+	m := debts(c).newMiss(seq, step, neverSaved, true)
 	if m == nil {
 		return nil
 	}
@@ -69,13 +73,13 @@ func (c Catalog) Owe(seq uint64, step int64) *pb.Entry {
 func OweStep(claim *pb.Ledger, source string, step int64) {
 	listed := slices.ContainsFunc(claim.MissedPins, func(m *pb.MissedPin) bool { return m.Step == step && !m.Closed })
 	AddNotices(claim, &pb.Notices{Missed: []*pb.MissedPin{{
-		Before: claim.Epoch*epochSpan + 1, RunId: source, Seq: uint64(step), Step: step, Detail: neverSaved, Owed: true, Closed: listed,
+		Before: ledger.BaseID(claim.Epoch) + 1, RunId: source, Seq: uint64(step), Step: step, Detail: neverSaved, Owed: true, Closed: listed,
 	}}})
 }
 
 // Miss returns the entry that records a skipped pin of the current run, or nil if none is needed, and whether the skip is news.
 func (c Catalog) Miss(o *pb.Outcome) (entry *pb.Entry, news bool) {
-	m := c.newMiss(o.Seq, o.Step, o.Skip.Detail, false)
+	m := debts(c).newMiss(o.Seq, o.Step, o.Skip.Detail, false)
 	if m == nil {
 		return nil, false
 	}
@@ -83,7 +87,7 @@ func (c Catalog) Miss(o *pb.Outcome) (entry *pb.Entry, news bool) {
 }
 
 // newMiss describes the current run's call seq, unless that is listed already or was saved.
-func (c Catalog) newMiss(seq uint64, step int64, detail string, owed bool) *pb.MissedPin {
+func (c debts) newMiss(seq uint64, step int64, detail string, owed bool) *pb.MissedPin {
 	m := &pb.MissedPin{Before: c.LastId + 1, RunId: c.Run.Id, Run: c.Run.Origin, Seq: seq, Step: step, Detail: detail, Owed: owed}
 	if hasMiss(&pb.Notices{Missed: c.Next.MissedPins}, m) || c.savedPin(m) {
 		return nil
@@ -97,9 +101,11 @@ func (c Catalog) newMiss(seq uint64, step int64, detail string, owed bool) *pb.M
 }
 
 // savedPin reports whether m's call was saved as a pin. An agent takes an old call whose outcome it never heard for skipped.
-func (c Catalog) savedPin(m *pb.MissedPin) bool {
+func (c debts) savedPin(m *pb.MissedPin) bool {
 	return slices.ContainsFunc(c.Next.PinnedCalls, func(p *pb.PinnedCall) bool {
-		return p.Seq == m.Seq && p.RunId == m.RunId && EpochOf(p.Id) >= EpochOf(m.Run) && (!m.Owed || EpochOf(p.Id) <= EpochOf(m.Before))
+		beforeRun := p.Id < ledger.BaseID(ledger.EpochOfRun(m.Run))
+		afterDebt := m.Owed && ledger.MaySpanEpochs(m.Before, p.Id)
+		return p.Seq == m.Seq && p.RunId == m.RunId && !beforeRun && !afterDebt
 	})
 }
 
@@ -131,7 +137,7 @@ func (c editor) closeMissed(which func(*pb.MissedPin) bool) {
 }
 
 func (c editor) pruneMissed() {
-	c.closeMissed(c.cat().madeGood)
+	c.closeMissed(debts(c).madeGood)
 	tooMany := len(c.Next.MissedPins) - 2*keptMissed
 	c.Next.MissedPins = slices.DeleteFunc(c.Next.MissedPins, func(m *pb.MissedPin) bool {
 		tooMany--

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -129,7 +130,7 @@ func descends(gaps []*pb.Gap, id uint64) bool {
 // PinsUnknown reports whether a rollback was to pin what it left, and the nodes have not been cleaned since. They may have copies of that, and no record.
 func (c History) PinsUnknown() bool {
 	return slices.ContainsFunc(c.Next.Gaps, func(g *pb.Gap) bool {
-		return g.Pins && g.Before > max(c.Released, c.Next.ResetAt) && EpochOf(g.After) < EpochOf(g.Before)
+		return g.Pins && g.Before > max(c.Released, c.Next.ResetAt) && ledger.MaySpanEpochs(g.After, g.Before)
 	})
 }
 

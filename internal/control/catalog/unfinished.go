@@ -19,7 +19,7 @@ func (c Catalog) Announced(k *pb.Checkpoint) bool {
 // The log may be older than an entry that did, so k stays until it is listed or a newer one is.
 func (c Catalog) Unlogged(k *pb.Checkpoint) bool {
 	id := k.Record.Id
-	return EpochOf(id) < c.Epoch() && id > c.Next.Floor && Filled(k) && c.Drainable(k)
+	return c.Inherited(id) && id > c.Next.Floor && Filled(k) && c.Drainable(k)
 }
 
 // inheritDir gives an adopted checkpoint the directory that it was being drained to, if any.

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -113,7 +112,8 @@ func (r *records) inherited(epoch, nonce uint64) []*pb.Record {
 	defer r.mu.Unlock()
 	var old []*pb.Record
 	for id, record := range r.kept {
-		if of := catalog.EpochOf(id); of < epoch || of == epoch && record.nonce != nonce {
+		namesake := id <= ledger.LastID(epoch) && record.nonce != nonce
+		if id < ledger.BaseID(epoch) || namesake {
 			old = append(old, &pb.Record{})
 			must(ledger.Decode(record.data, old[len(old)-1]))
 		}

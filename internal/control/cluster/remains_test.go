@@ -12,6 +12,7 @@ import (
 
 	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -36,6 +37,12 @@ func startLeader(t *testing.T) Config {
 	return config
 }
 
+func epochOf(t *testing.T, leader Config) uint64 {
+	entry, err := ledger.Read(t.Context(), leader.Store)
+	require.NoError(t, err)
+	return entry.Epoch
+}
+
 func TestAQuorumIsGoneOnlyWhenHalfItsVotersSaySo(t *testing.T) {
 	m := &member{Config: startLeader(t)}
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
@@ -46,6 +53,8 @@ func TestAQuorumIsGoneOnlyWhenHalfItsVotersSaySo(t *testing.T) {
 	closed.Close()
 	live, frozen, dead := m.Hello.ControlAddress, silent.Addr().String(), closed.Addr().String()
 
+	own := epochOf(t, m.Config)
+
 	// A busy machine can make a live voter seem mute for a moment.
 	expect := func(want fate, epoch uint64, voters ...string) {
 		t.Helper()
@@ -55,10 +64,10 @@ func TestAQuorumIsGoneOnlyWhenHalfItsVotersSaySo(t *testing.T) {
 			return got == want
 		}, time.Minute, time.Millisecond)
 	}
-	expect(unknown, 1, live)
-	expect(unknown, 1, live, live, frozen)
-	expect(mute, 1, live, frozen, dead)
-	expect(gone, 7, live, frozen, dead) // live has no seat in that epoch
+	expect(unknown, own, live)
+	expect(unknown, own, live, live, frozen)
+	expect(mute, own, live, frozen, dead)
+	expect(gone, own+6, live, frozen, dead) // live has no seat in that epoch
 
 	expired, cancel := context.WithTimeout(t.Context(), 0)
 	defer cancel()
@@ -70,7 +79,7 @@ func TestAnAgentWithAnotherWireIsRefused(t *testing.T) {
 	link, err := rpc.Open(t.Context(), leader.Hello.ControlAddress, leader.TLS, rpc.Session)
 	require.NoError(t, err)
 	defer link.Close()
-	require.NoError(t, link.Send(&pb.Up{Epoch: 1, Hello: &pb.Hello{Name: "b", Domain: "b", PlainWire: true}}))
+	require.NoError(t, link.Send(&pb.Up{Epoch: epochOf(t, leader), Hello: &pb.Hello{Name: "b", Domain: "b", PlainWire: true}}))
 	down := &pb.Down{}
 	require.NoError(t, link.Receive(down))
 	require.Equal(t, "this agent has --wire plain and the leader, a, has --wire encrypted; give all agents the same", down.Refused)

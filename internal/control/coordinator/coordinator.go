@@ -156,6 +156,9 @@ func (c *Coordinator) Step(now time.Time) Output {
 func (c *Coordinator) serve() {
 	c.confirmer.StepAnnouncements() // before the events of later calls
 	c.fleet.Recall()
+	if c.cat.IDs().Low() {
+		c.term.Vacate(c.cat.LastId) // its runs go on in the next epoch
+	}
 	c.work.AdoptHalfDrained()
 	c.copies.TakeDamage()
 	c.tasks.Step()

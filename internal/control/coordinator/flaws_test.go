@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -115,7 +116,7 @@ func TestADrainFailsWhileADurablePinIsLost(t *testing.T) {
 	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
 	s.finishTasks(badInStore)
 	require.EqualValues(t, errcode.Lost, s.answers[1].ErrorCode)
-	require.Contains(t, s.answers[1].Error, "1000000002")
+	require.Contains(t, s.answers[1].Error, fmt.Sprint(pin.Record.Id))
 }
 
 func TestADrainFailsIfItHasToPassTheNewestOver(t *testing.T) {

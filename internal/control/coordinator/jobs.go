@@ -31,7 +31,7 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 	case *storejob.Reserve:
 		c.storeLog.FinishReserve()
 	case *storejob.Vacate:
-		c.fleet.FinishVacate()
+		c.term.FinishVacate()
 	case *storejob.Cede:
 		c.handover.FinishCession()
 	case *storejob.Resume:

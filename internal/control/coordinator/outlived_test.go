@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -60,6 +61,7 @@ func TestAPinThatOnlyALaterRecordTellsOfFailsTheDrain(t *testing.T) {
 	s.claim("first", "a", "b")
 	run := s.launch("run1")
 	s.saveOne(run)
+	pinID := s.c.cat.LastId + 1
 	pin, later := s.capture(run, func(a *pb.AttemptReport) { a.Pin = true }), s.capture(run)
 	s.pass(3 * time.Second)
 	s.storeDown = true
@@ -72,7 +74,7 @@ func TestAPinThatOnlyALaterRecordTellsOfFailsTheDrain(t *testing.T) {
 	s.restart()
 	s.pass(time.Minute)
 	s.finishTasks(s.writeBundle)
-	require.Contains(t, s.ask(&pb.Command{Verb: pb.Command_DRAIN, Wait: true}).Error, "pinned checkpoints [1000000002] are not in the store")
+	require.Contains(t, s.ask(&pb.Command{Verb: pb.Command_DRAIN, Wait: true}).Error, fmt.Sprintf("pinned checkpoints [%d] are not in the store", pinID))
 }
 
 func TestAProgramThatOpensKedgeAgainWaitsForItsOwnLateRank(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -160,7 +159,7 @@ func TestADrainThatLacksOnlyItsLogEntryOutlivesEveryNode(t *testing.T) {
 func TestNodesThatAreAheadOfAStoreFromABackupDropNothing(t *testing.T) {
 	s, k := drainedOnce(t)
 	s.claim("second", "a", "b")
-	const ahead = 5_000_000_001
+	ahead := ledger.BaseID(s.c.cat.Epoch()+1_000_000) + 1 // by a clock that was 17 hours fast
 	s.ups[0].Records = []uint64{k.Record.Id, ahead}
 	s.ups[0].Report.Holdings = []*pb.Holding{{Bundle: 7, Run: "run5", Seq: 1, Synced: true}}
 	s.launch("run6")
@@ -169,7 +168,7 @@ func TestNodesThatAreAheadOfAStoreFromABackupDropNothing(t *testing.T) {
 	require.Empty(t, s.sent["a"].Forget)
 	require.Empty(t, s.sent["a"].Orders.Drop)
 	s.claim("second", "a", "b")
-	require.Greater(t, s.c.cat.Epoch(), catalog.EpochOf(ahead))
+	require.Greater(t, s.c.cat.LastId, ahead)
 }
 
 func TestOnlyCopiesOfWhatIsDurableAreDispensable(t *testing.T) {

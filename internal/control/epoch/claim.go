@@ -83,7 +83,7 @@ func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number uin
 	var last uint64
 	var lease *pb.Lease
 	if err := together(st, func() (err error) {
-		last, err = lastEpochIn(ctx, st)
+		last, err = lastIDIn(ctx, st)
 		return err
 	}, func() error {
 		lease, _ = ledger.ReadLease(ctx, st, entry) // without it, the entry's own timesheet will do
@@ -95,39 +95,19 @@ func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number uin
 	claim.Timesheet = timesheet.Newest(entry, lease)
 	catalog.ListOldEpochs(claim)
 	catalog.EndEpoch(claim, number-1)
+	if unused := entry.Number == 0 && last < ledger.BaseID(1); unused && !how.rebuilt {
+		catalog.BeginEpochs(claim)
+	}
 	for n := entry.Number + 1; n <= number; n++ {
 		claim.Claims = append(claim.Claims, n)
-		claim.Epoch++
+		claim.Epoch = ledger.EpochAbove(ledger.LastID(claim.Epoch))
 	}
+	claim.Epoch = max(claim.Epoch, ledger.EpochAbove(max(how.aboveID, last, entry.Floor)), epochAt(how.now))
 	claim.Number, claim.Nonce, claim.Claimant, claim.Vacant = number, random.Uint64(), "", true
-	if how.noIDs && unspent(entry) {
-		claim.Epoch--
-	}
-	if least := max(how.after, last, catalog.EpochOf(entry.Floor)) + 1; least > claim.Epoch {
-		claim.Epoch, claim.PacedFromMinute = least, 0
-	}
-	keepPace(claim, how.now)
 	if own := catalog.ListEpoch(claim); !how.now.IsZero() {
 		own.AfterUnixMs = how.now.UnixMilli()
 	}
 	return claim, nil
-}
-
-// lastEpochIn returns the last that has had a lease or begun a drain, whatever the log says.
-func lastEpochIn(ctx context.Context, st store.Store) (uint64, error) {
-	var last uint64
-	var drains []ledger.Drain
-	err := together(st, func() (err error) {
-		last, err = ledger.LastLeased(ctx, st)
-		return err
-	}, func() (err error) {
-		drains, err = ledger.Drains(ctx, st)
-		return err
-	})
-	for _, d := range drains {
-		last = max(last, catalog.EpochOf(d.Number))
-	}
-	return last, err
 }
 
 func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {
@@ -145,25 +125,25 @@ func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {
 	return nil
 }
 
-// Vacate ends the epoch own, so that the next is later than the epoch after. It fails with ledger.ErrFenced once that is done.
-func Vacate(ctx context.Context, st store.Store, own, after uint64) error {
-	return vacate(ctx, st, own, after, func(*pb.Ledger) {})
+// Vacate ends the epoch own, so that the next one's IDs are above aboveID. It fails with ledger.ErrFenced once that is done.
+func Vacate(ctx context.Context, st store.Store, own, aboveID uint64) error {
+	return vacate(ctx, st, own, aboveID, func(*pb.Ledger) {})
 }
 
-func vacate(ctx context.Context, st store.Store, own, after uint64, amend func(claim *pb.Ledger)) error {
+func vacate(ctx context.Context, st store.Store, own, aboveID uint64, amend func(claim *pb.Ledger)) error {
 	entry, err := ledger.Read(ctx, st)
 	if err != nil {
 		return err
 	} else if entry.Epoch != own {
 		return ledger.ErrFenced
 	}
-	claim, err := successor(ctx, st, entry, entry.Number+1, numbering{after: after}, newRand())
+	claim, err := successor(ctx, st, entry, entry.Number+1, numbering{aboveID: aboveID}, newRand())
 	if err != nil {
 		return err
 	}
 	amend(claim)
 	if err := appendClaim(ctx, st, claim); errors.Is(err, ledger.ErrFenced) {
-		return vacate(ctx, st, own, after, amend) // the number may have gone to the epoch's own next entry
+		return vacate(ctx, st, own, aboveID, amend) // the number may have gone to the epoch's own next entry
 	} else if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func (v *Visitor) Doubt(ctx context.Context, now time.Time) error {
 		return err
 	}
 	w := &v.watcher
-	claim, err := successor(ctx, w.Store, w.entry, w.entry.Number+1, numbering{after: epochAt(now), now: now}, newRand())
+	claim, err := successor(ctx, w.Store, w.entry, w.entry.Number+1, numbering{now: now}, newRand())
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func pinAll(claim *pb.Ledger, proven bool) {
 	for _, note := range claim.PinNotes {
 		note.Releasable, note.HeldBy = false, 0 // a user may have made Kedge's pin their own
 	}
-	claim.Recovered = &pb.Gap{After: claim.Outdated, Before: claim.Epoch * ledger.EpochSpan, Pins: proven}
+	claim.Recovered = &pb.Gap{After: claim.Outdated, Before: ledger.BaseID(claim.Epoch), Pins: proven}
 }
 
 func pin(entry *pb.Ledger, id uint64, note string) {

@@ -42,7 +42,7 @@ func TestALeaseLapsesOnlyWhileItStandsStill(t *testing.T) {
 		require.NoError(t, ledger.Renew(t.Context(), leader.Store, first.Entry, &pb.Lease{Beat: beat + 1}))
 		require.Nil(t, look(t, other, time.Duration(beat)*time.Hour).Claimed.State)
 	}
-	require.EqualValues(t, 2, look(t, other, 5*time.Hour).Claimed.Epoch())
+	require.EqualValues(t, ledger.FirstTimedEpoch+1, look(t, other, 5*time.Hour).Claimed.Epoch())
 	require.ErrorIs(t, ledger.Check(t.Context(), leader.Store, first.Entry), ledger.ErrFenced)
 }
 
@@ -67,7 +67,7 @@ func TestASecondAllocationIsRefusedButACopiedStoreIsFree(t *testing.T) {
 	third := watcher(t, copied, "b")
 	look(t, third, 0)
 	require.NoError(t, ledger.Renew(t.Context(), leader.Store, first.Entry, &pb.Lease{Beat: 2}))
-	require.EqualValues(t, 2, look(t, third, time.Minute).Claimed.Epoch())
+	require.EqualValues(t, ledger.FirstTimedEpoch+1, look(t, third, time.Minute).Claimed.Epoch())
 	require.NoError(t, ledger.Check(t.Context(), leader.Store, first.Entry))
 }
 
@@ -88,7 +88,7 @@ func TestSalvageGoesOnPastADestroyedEntryUnderAHigherEpoch(t *testing.T) {
 	w := watcher(t, dir, "a")
 	look(t, w, 0)
 	look(t, w, 0)
-	require.EqualValues(t, 2, look(t, w, time.Hour).Entry.Epoch)
+	require.EqualValues(t, ledger.FirstTimedEpoch+1, look(t, w, time.Hour).Entry.Epoch)
 	salvaged, err := Salvage(t.Context(), w.Store, w.Rand, start, nil)
 	require.NoError(t, err)
 	require.False(t, salvaged)
@@ -105,7 +105,7 @@ func TestSalvageGoesOnPastADestroyedEntryUnderAHigherEpoch(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, salvaged)
 	look(t, w, 0)
-	require.EqualValues(t, 4, look(t, w, time.Second).Claimed.Epoch(), "no lease is waited out")
+	require.EqualValues(t, ledger.FirstTimedEpoch+3, look(t, w, time.Second).Claimed.Epoch(), "no lease is waited out")
 }
 
 // spy calls read before each manifest is read.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -17,7 +16,7 @@ import (
 func Refound(ctx context.Context, st store.Store, identity []byte, records []*pb.Record) (*pb.Record, error) {
 	newest, last := records[0], uint64(0)
 	for _, record := range records {
-		last = max(last, catalog.EpochOf(record.Id))
+		last = max(last, ledger.LastID(ledger.EpochOf(record)))
 		if newest.Foreign && !record.Foreign || newest.Foreign == record.Foreign && record.Id > newest.Id {
 			newest = record
 		}
@@ -30,8 +29,7 @@ func Refound(ctx context.Context, st store.Store, identity []byte, records []*pb
 	if err != nil {
 		return nil, err
 	}
-	now := time.Now()
-	claim, err := successor(ctx, st, s.entry, 1, numbering{after: max(last, epochAt(now)), now: now}, newRand())
+	claim, err := successor(ctx, st, s.entry, 1, numbering{now: time.Now(), aboveID: last, rebuilt: true}, newRand())
 	if err != nil {
 		return nil, err
 	}

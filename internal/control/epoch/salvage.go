@@ -32,7 +32,7 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand, now time.Ti
 	if err := s.rebuild(ctx); err != nil || !s.damaged && !s.refused && proto.Equal(s.entry, good) {
 		return false, err
 	}
-	claim, err := successor(ctx, st, s.entry, top+1, numbering{after: max(s.lastEpoch, epochAt(now)), now: now}, random)
+	claim, err := successor(ctx, st, s.entry, top+1, numbering{now: now, aboveID: s.lastID, rebuilt: true}, random)
 	if err != nil {
 		return false, err
 	}
@@ -60,7 +60,7 @@ type salvage struct {
 	marked    bool // the store has the mark of a job that has saved
 	refused   bool // agents would not start on entry
 	lastDrain uint64
-	lastEpoch uint64   // that has a manifest
+	lastID    uint64   // that has a manifest
 	named     []string // the directories of entry, as it was read
 	led       func() bool
 }
@@ -181,7 +181,7 @@ func (s *salvage) survey(ctx context.Context) (found []*pb.DurableEntry, dirs ma
 			return nil, nil, err
 		}
 		for _, id := range ids {
-			found, s.lastEpoch = append(found, &pb.DurableEntry{Id: id, Dir: d.Dir}), max(s.lastEpoch, catalog.EpochOf(id))
+			found, s.lastID = append(found, &pb.DurableEntry{Id: id, Dir: d.Dir}), max(s.lastID, id)
 		}
 	}
 	slices.SortStableFunc(found, byID)

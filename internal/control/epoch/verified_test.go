@@ -14,7 +14,7 @@ func TestDamageThatIsFoundWithNoAgentsIsLogged(t *testing.T) {
 	id := j.drain(1)
 	j.ended()
 	secure := func() bool {
-		cat, err := NewVisitor(j.store).open(t.Context(), numbering{})
+		cat, err := NewVisitor(j.store).open(t.Context())
 		require.NoError(t, err)
 		return catalog.Secure(cat.Find(id))
 	}

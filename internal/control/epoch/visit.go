@@ -20,8 +20,6 @@ const lookEvery = 250 * time.Millisecond
 // Visitor carries out a command on the store alone. It claims an epoch for that, as an agent
 // would, so a cluster that is alive after all is fenced and starts again from what the command wrote.
 type Visitor struct {
-	Now time.Time // if set, the IDs that it gives out keep pace with the clock
-
 	watcher Watcher
 	skipped time.Time // the watcher's stillSince, for as long as the lease need not be waited out
 }
@@ -78,11 +76,7 @@ func (v *Visitor) awaitLapse(ctx context.Context) error {
 // It fails with ledger.ErrFenced if agents start meanwhile.
 func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 	st := v.watcher.Store
-	how := numbering{noIDs: true}
-	if command.Verb == pb.Command_ROLLBACK || command.Verb == pb.Command_RESET {
-		how = numbering{now: v.Now}
-	}
-	cat, err := v.open(ctx, how)
+	cat, err := v.open(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -128,7 +122,7 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := ledger.Sweep(ctx, st, cat.Stored, cat.Serial, cat.DirsInUse()); err != nil {
+	if err := ledger.Sweep(ctx, st, cat.Stored, cat.LastDrain, cat.DirsInUse()); err != nil {
 		return 0, fmt.Errorf("the change is made, but the files that it frees are not all deleted yet, which the next agents will do: %w", err)
 	}
 	// A tombstone that stayed in the log would condemn the files of a backup. The store may still be full, and the change stands.
@@ -141,7 +135,7 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 
 // Verified logs that lost checkpoints have proved whole, and that other bundles have not, so that the next agents mend those.
 func (v *Visitor) Verified(ctx context.Context, found []uint64, damage []*pb.Finding) error {
-	cat, err := v.open(ctx, numbering{noIDs: true})
+	cat, err := v.open(ctx)
 	if err != nil {
 		return err
 	}
@@ -160,17 +154,17 @@ func (v *Visitor) Verified(ctx context.Context, found []uint64, damage []*pb.Fin
 }
 
 // open returns the catalog of an epoch that is not claimed yet, so a command that is refused writes nothing.
-func (v *Visitor) open(ctx context.Context, how numbering) (catalog.Catalog, error) {
+func (v *Visitor) open(ctx context.Context) (catalog.Catalog, error) {
 	if err := v.awaitLapse(ctx); err != nil {
 		return catalog.Catalog{}, err
 	}
-	return v.next(ctx, how)
+	return v.next(ctx)
 }
 
 // next is open, once no lease is in the way.
-func (v *Visitor) next(ctx context.Context, how numbering) (catalog.Catalog, error) {
+func (v *Visitor) next(ctx context.Context) (catalog.Catalog, error) {
 	w := &v.watcher
-	claim, err := nextClaim(ctx, w.Store, w.entry, how, newRand())
+	claim, err := nextClaim(ctx, w.Store, w.entry, numbering{now: time.Now()}, newRand())
 	if err != nil {
 		return catalog.Catalog{}, err
 	}
@@ -182,6 +176,7 @@ func (v *Visitor) commit(ctx context.Context, cat catalog.Catalog, entries []*pb
 	if err := appendClaim(ctx, v.watcher.Store, cat.Stored); err != nil {
 		return err
 	}
+	defer outlast(ctx, cat.Epoch())
 	return flush(ctx, v.watcher.Store, cat, append(entries, &pb.Entry{Op: &pb.Entry_Activate{Activate: true}})...)
 }
 

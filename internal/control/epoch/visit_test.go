@@ -55,7 +55,7 @@ func (j *job) drain(steps ...int64) (id uint64) {
 		for _, old := range j.cat.Policy().Retained(catalog.Limits{Saved: 2, Durable: retention.Rule{Last: 2}}, (*pb.Checkpoint).Durable).Collect {
 			j.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: old}})
 		}
-		require.NoError(j, ledger.Sweep(j.Context(), j.store, j.cat.Stored, j.cat.Serial, j.cat.DirsInUse()))
+		require.NoError(j, ledger.Sweep(j.Context(), j.store, j.cat.Stored, j.cat.LastDrain, j.cat.DirsInUse()))
 	}
 	return id
 }
@@ -171,7 +171,7 @@ func TestACopyLosesNothingWheneverItsLogWasTaken(t *testing.T) {
 				require.Equal(t, needed, salvaged)
 			}
 			cat := nextAgents(t, dir)
-			require.NoError(t, ledger.Sweep(t.Context(), w.Store, cat.Stored, cat.Serial, cat.DirsInUse()))
+			require.NoError(t, ledger.Sweep(t.Context(), w.Store, cat.Stored, cat.LastDrain, cat.DirsInUse()))
 			require.Equal(t, before, bundles(t, dir))
 			require.Len(t, slices.DeleteFunc(slices.Clone(cat.Checkpoints), (*pb.Checkpoint).Lost), before)
 			require.Len(t, cat.Checkpoints, before+min(2, max(0, logAt-dataAt)), "those that are newer than the data may yet come")
@@ -220,7 +220,7 @@ func TestAClaimTakesInThePinNotesOfRelease04Once(t *testing.T) {
 		require.NoError(t, j.store.Put(t.Context(), "unheard-pins/"+step, strings.NewReader("")))
 	}
 	missed := func() []*pb.MissedPin {
-		cat, err := NewVisitor(j.store).open(t.Context(), numbering{})
+		cat, err := NewVisitor(j.store).open(t.Context())
 		require.NoError(t, err)
 		return cat.MissedPins()
 	}

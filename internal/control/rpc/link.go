@@ -21,7 +21,7 @@ import (
 type Kind string
 
 // protocol rises with each release that changes what agents or commands exchange, so that no cluster mixes two.
-const protocol = "5"
+const protocol = "6"
 
 // The messages that each kind carries from the end that opened it, and back.
 const (

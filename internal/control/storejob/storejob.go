@@ -105,12 +105,12 @@ func (j *Reserve) Run(ctx context.Context, st store.Store) error {
 	return nil
 }
 
-// Vacate ends the epoch Own, so that the next is later than After.
-type Vacate struct{ Own, After uint64 }
+// Vacate ends the epoch Own, so that the next one's IDs are above AboveID.
+type Vacate struct{ Own, AboveID uint64 }
 
 // Run implements Job.
 func (j *Vacate) Run(ctx context.Context, st store.Store) error {
-	return epoch.Vacate(ctx, st, j.Own, j.After)
+	return epoch.Vacate(ctx, st, j.Own, j.AboveID)
 }
 
 // Cede ends the epoch Own, and leaves the next to another allocation.

@@ -23,9 +23,14 @@ import (
 // and the SHA-256 of all that.
 const (
 	magic      = "KEDGEMSG"
-	version    = 1
 	headerSize = len(magic) + 4
 	twinSuffix = ".copy"
+)
+
+// Version 2 is read as version 1 is. It is there so that releases up to 0.6.0, which would miscount its epochs, refuse it.
+const (
+	firstVersion = 1
+	version      = 2
 )
 
 // ErrDamaged marks a file that is present but does not verify.
@@ -47,8 +52,8 @@ func Decode(data []byte, m proto.Message) error {
 	if end < headerSize || !bytes.HasPrefix(data, []byte(magic)) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
 		return ErrDamaged
 	}
-	if v := binary.LittleEndian.Uint32(data[len(magic):]); v != version {
-		return fmt.Errorf("format version %d is not %d: use the release of Kedge that wrote it, or a later one", v, version)
+	if v := binary.LittleEndian.Uint32(data[len(magic):]); v < firstVersion || v > version {
+		return fmt.Errorf("format version %d is unknown to this release: use the release of Kedge that wrote it, or a later one", v)
 	}
 	if err := proto.Unmarshal(data[headerSize:end], m); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)

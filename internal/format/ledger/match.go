@@ -41,10 +41,10 @@ func matchRollbacks(ctx context.Context, st store.Store, entry *pb.Ledger) error
 		ids, _, err := ManifestsBeside(ctx, st, entry, dirs[i])
 		drain, _ := parseDrain(dirs[i])
 		for _, id := range ids {
-			if id == drain.ID || id/EpochSpan < entry.Epoch || Lists(entry, id) {
+			if id == drain.ID || id < BaseID(entry.Epoch) || Lists(entry, id) {
 				continue
 			}
-			later := id/EpochSpan > entry.Epoch
+			later := id > LastID(entry.Epoch)
 			if !later {
 				record, err := FindManifest(ctx, st, &pb.DurableEntry{Id: id, Dir: dirs[i]})
 				if err != nil {

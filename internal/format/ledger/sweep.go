@@ -43,7 +43,7 @@ func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uin
 		names, err := st.List(ctx, d.Dir)
 		switch {
 		case err != nil:
-		case d.ID <= stored.ResetAt && stored.ResetAt/EpochSpan >= stored.Epoch, !slices.ContainsFunc(names, manifestName.MatchString):
+		case d.ID <= stored.ResetAt && stored.ResetAt >= BaseID(stored.Epoch), !slices.ContainsFunc(names, manifestName.MatchString):
 			err = removeDrain(ctx, st, d.Dir, names)
 		case !slices.Contains(stored.Tombstones, d.Dir):
 		case d.ID < stored.Floor && d.ID > whole(d.Dir):

@@ -180,7 +180,8 @@ type Catalog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // entries applied
 	LastId        uint64                 `protobuf:"varint,2,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
-	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                                     // the last run or drain number
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                                     // the last run number
+	LastDrain     uint64                 `protobuf:"varint,210,opt,name=last_drain,json=lastDrain,proto3" json:"last_drain,omitempty"`            // the last drain number
 	Active        bool                   `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`                                     // no earlier epoch can still save
 	Recalled      bool                   `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`                                 // the records on the nodes' disks have been gathered
 	AllHeard      bool                   `protobuf:"varint,27,opt,name=all_heard,json=allHeard,proto3" json:"all_heard,omitempty"`                // from every node that may have one of an earlier epoch
@@ -266,6 +267,13 @@ func (x *Catalog) GetLastId() uint64 {
 func (x *Catalog) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
+	}
+	return 0
+}
+
+func (x *Catalog) GetLastDrain() uint64 {
+	if x != nil {
+		return x.LastDrain
 	}
 	return 0
 }
@@ -2320,11 +2328,14 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\rfitness.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\xfd\t\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\x9d\n" +
+	"\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x1e\n" +
+	"\n" +
+	"last_drain\x18\xd2\x01 \x01(\x04R\tlastDrain\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x1a\n" +
 	"\brecalled\x18\x05 \x01(\bR\brecalled\x12\x1b\n" +
 	"\tall_heard\x18\x1b \x01(\bR\ballHeard\x12%\n" +

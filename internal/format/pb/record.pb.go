@@ -701,6 +701,7 @@ type Record struct {
 	TakenUnixMs   int64                  `protobuf:"varint,9,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"` // by the clock of its leader
 	Bundles       []*Bundle              `protobuf:"bytes,10,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,64,opt,name=epoch,proto3" json:"epoch,omitempty"`                               // absent up to release 0.6.0, where it is the ID divided by 10^9
 	EpochNonce    uint64                 `protobuf:"fixed64,60,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`  // of the claim that began its epoch; absent before release 0.4.0
 	LogEntry      uint64                 `protobuf:"varint,61,opt,name=log_entry,json=logEntry,proto3" json:"log_entry,omitempty"`         // the last that the store log was known to have at the commit; likewise
 	Ancestry      []*Epoch               `protobuf:"bytes,70,rep,name=ancestry,proto3" json:"ancestry,omitempty"`                          // the last few that the store log listed at the commit, oldest first; absent up to release 0.4.0
@@ -826,6 +827,13 @@ func (x *Record) GetRunId() string {
 		return x.RunId
 	}
 	return ""
+}
+
+func (x *Record) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 func (x *Record) GetEpochNonce() uint64 {
@@ -1603,7 +1611,7 @@ func (x *PinNote) GetHeldBy() uint64 {
 	return 0
 }
 
-// Epoch tells an epoch from one of the same number, which a log has again after it is put back from a backup.
+// Epoch tells an epoch from one of the same number, which a log can have again if it is put back from a backup and a clock is wrong.
 type Epoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1771,25 +1779,23 @@ type Ledger struct {
 	PinNotes         []*PinNote             `protobuf:"bytes,23,rep,name=pin_notes,json=pinNotes,proto3" json:"pin_notes,omitempty"`
 	Keep             uint32                 `protobuf:"varint,24,opt,name=keep,proto3" json:"keep,omitempty"` // the agents' --keep, for commands that run without them
 	KeepDurable      uint32                 `protobuf:"varint,25,opt,name=keep_durable,json=keepDurable,proto3" json:"keep_durable,omitempty"`
-	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                          // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
-	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"`                 // the newest for which a checkpoint was pinned
-	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`                         // the highest Hold.by for which a checkpoint was pinned
-	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                                     // the nonces of the last few commands that reset the job
-	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                                          // the certificate of identity.pem, from which a purged one is put back
-	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                          // tells the claimant's kernel and network from all others, for as long as that kernel runs
-	Outdated         uint64                 `protobuf:"varint,71,opt,name=outdated,proto3" json:"outdated,omitempty"`                                         // the newest checkpoint of the job's own line that was deleted when all those kept before it were durable; it goes with the next entry
-	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                           // since the last save, nodes have left the roster that may keep records of which the others know nothing
-	Rebuilt          bool                   `protobuf:"varint,66,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`                                           // unheard is set only because `kedge recover` has rebuilt the log
-	RosterDoubted    uint64                 `protobuf:"varint,67,opt,name=roster_doubted,json=rosterDoubted,proto3" json:"roster_doubted,omitempty"`          // the first epoch since the last save that could not rule out members of which it knew nothing
-	ShortRoster      bool                   `protobuf:"varint,64,opt,name=short_roster,json=shortRoster,proto3" json:"short_roster,omitempty"`                // in its allocation it has never had as many nodes as --nodes, so the rest may have come while the log could not be written
-	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                                      // durable and not pinned at the last rollback; they stay until the job has saved again
-	Repin            []uint64               `protobuf:"varint,72,rep,packed,name=repin,proto3" json:"repin,omitempty"`                                        // those of unpinned that a later rollback was to pin, or that a lost entry may have pinned again; absent up to release 0.5.0
-	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`           // the highest ID that unpinned has had to forget
-	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                              // the last few that this log has had, oldest first
-	Recovered        *Gap                   `protobuf:"bytes,180,opt,name=recovered,proto3" json:"recovered,omitempty"`                                       // `kedge recover` has run, and a lost part of the log may have pinned any checkpoint in this range
-	EarlierResetAt   uint64                 `protobuf:"varint,181,opt,name=earlier_reset_at,json=earlierResetAt,proto3" json:"earlier_reset_at,omitempty"`    // reset_at, as it was before the job that the last reset ended; absent up to release 0.5.0
-	PacedFromEpoch   uint64                 `protobuf:"varint,170,opt,name=paced_from_epoch,json=pacedFromEpoch,proto3" json:"paced_from_epoch,omitempty"`    // later epochs rise from it by at least one in ten minutes; absent up to release 0.5.0
-	PacedFromMinute  uint64                 `protobuf:"varint,171,opt,name=paced_from_minute,json=pacedFromMinute,proto3" json:"paced_from_minute,omitempty"` // when that epoch began, in minutes since 2026; 0 if that is not known
+	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                       // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
+	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"`              // the newest for which a checkpoint was pinned
+	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`                      // the highest Hold.by for which a checkpoint was pinned
+	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                                  // the nonces of the last few commands that reset the job
+	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                                       // the certificate of identity.pem, from which a purged one is put back
+	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                       // tells the claimant's kernel and network from all others, for as long as that kernel runs
+	Outdated         uint64                 `protobuf:"varint,71,opt,name=outdated,proto3" json:"outdated,omitempty"`                                      // the newest checkpoint of the job's own line that was deleted when all those kept before it were durable; it goes with the next entry
+	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                        // since the last save, nodes have left the roster that may keep records of which the others know nothing
+	Rebuilt          bool                   `protobuf:"varint,66,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`                                        // unheard is set only because `kedge recover` has rebuilt the log
+	RosterDoubted    uint64                 `protobuf:"varint,67,opt,name=roster_doubted,json=rosterDoubted,proto3" json:"roster_doubted,omitempty"`       // the first epoch since the last save that could not rule out members of which it knew nothing
+	ShortRoster      bool                   `protobuf:"varint,64,opt,name=short_roster,json=shortRoster,proto3" json:"short_roster,omitempty"`             // in its allocation it has never had as many nodes as --nodes, so the rest may have come while the log could not be written
+	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                                   // durable and not pinned at the last rollback; they stay until the job has saved again
+	Repin            []uint64               `protobuf:"varint,72,rep,packed,name=repin,proto3" json:"repin,omitempty"`                                     // those of unpinned that a later rollback was to pin, or that a lost entry may have pinned again; absent up to release 0.5.0
+	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`        // the highest ID that unpinned has had to forget
+	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                           // the last few that this log has had, oldest first; an empty one says that it had none before those
+	Recovered        *Gap                   `protobuf:"bytes,180,opt,name=recovered,proto3" json:"recovered,omitempty"`                                    // `kedge recover` has run, and a lost part of the log may have pinned any checkpoint in this range
+	EarlierResetAt   uint64                 `protobuf:"varint,181,opt,name=earlier_reset_at,json=earlierResetAt,proto3" json:"earlier_reset_at,omitempty"` // reset_at, as it was before the job that the last reset ended; absent up to release 0.5.0
 	Patrol           *Patrol                `protobuf:"bytes,70,opt,name=patrol,proto3" json:"patrol,omitempty"`
 	Timesheet        *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                           // the lease of the epoch may have a later one; absent up to release 0.4.0
 	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"`                             // set while one is under way
@@ -2131,20 +2137,6 @@ func (x *Ledger) GetEarlierResetAt() uint64 {
 	return 0
 }
 
-func (x *Ledger) GetPacedFromEpoch() uint64 {
-	if x != nil {
-		return x.PacedFromEpoch
-	}
-	return 0
-}
-
-func (x *Ledger) GetPacedFromMinute() uint64 {
-	if x != nil {
-		return x.PacedFromMinute
-	}
-	return 0
-}
-
 func (x *Ledger) GetPatrol() *Patrol {
 	if x != nil {
 		return x.Patrol
@@ -2414,7 +2406,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xdd\x06\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xf3\x06\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -2427,7 +2419,8 @@ const file_record_proto_rawDesc = "" +
 	"\rtaken_unix_ms\x18\t \x01(\x03R\vtakenUnixMs\x12'\n" +
 	"\abundles\x18\n" +
 	" \x03(\v2\r.kedge.BundleR\abundles\x12\x15\n" +
-	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1f\n" +
+	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x14\n" +
+	"\x05epoch\x18@ \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vepoch_nonce\x18< \x01(\x06R\n" +
 	"epochNonce\x12\x1b\n" +
 	"\tlog_entry\x18= \x01(\x04R\blogEntry\x12(\n" +
@@ -2520,7 +2513,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\x84\r\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xbc\f\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2576,15 +2569,13 @@ const file_record_proto_rawDesc = "" +
 	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12)\n" +
 	"\trecovered\x18\xb4\x01 \x01(\v2\n" +
 	".kedge.GapR\trecovered\x12)\n" +
-	"\x10earlier_reset_at\x18\xb5\x01 \x01(\x04R\x0eearlierResetAt\x12)\n" +
-	"\x10paced_from_epoch\x18\xaa\x01 \x01(\x04R\x0epacedFromEpoch\x12+\n" +
-	"\x11paced_from_minute\x18\xab\x01 \x01(\x04R\x0fpacedFromMinute\x12%\n" +
+	"\x10earlier_reset_at\x18\xb5\x01 \x01(\x04R\x0eearlierResetAt\x12%\n" +
 	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12/\n" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12,\n" +
 	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12$\n" +
 	"\rmissed_donors\x18\x8d\x01 \x03(\tR\fmissedDonors\x12\x15\n" +
 	"\x05halts\x18\xbe\x01 \x01(\x04R\x05halts\x12\x16\n" +
-	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"h\n" +
+	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01\"h\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x04R\x06newest\x12\x12\n" +

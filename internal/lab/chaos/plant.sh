@@ -38,7 +38,7 @@ plant unsynced-bundle unsynced 1 internal/node/tier/file.go 's/file.Sync(), //; 
 plant unsynced-record unsynced 1 "internal/store/directory_write.go internal/base/vfs/sync.go" 's/err := file.Sync();/err := error(nil);/; s/^\treturn f.Sync()/\treturn nil/'
 plant unsynced-store one-rack-plain-store "a checkpoint in the store" "internal/store/directory_write.go internal/base/vfs/sync.go" 's/err := file.Sync();/err := error(nil);/; s/^\treturn f.Sync()/\treturn nil/'
 plant collected-pin operator 2 internal/control/catalog/retain.go 's/pinned: *c.cat().Pinned(id)/pinned: false/'
-plant reused-id damage-all 5 "internal/control/catalog/catalog.go internal/control/coordinator/fleet/recall.go" 's/newest == f.cat.LastId/newest >= f.cat.LastId/; s/c.LastId++ .. so that every reset.*/c.LastId -= c.LastId % epochSpan/'
+plant reused-id damage-all 5 "internal/control/catalog/catalog.go internal/control/coordinator/fleet/recall.go" 's/newest == f.cat.LastId/newest >= f.cat.LastId/; s/c.LastId++ .. so that every reset.*/c.LastId = ledger.BaseID(c.Stored.Epoch)/'
 plant unguarded-chunk rival-runs 3 client/c/snapshot/guard.c 's/{span.address, span.address + span.bytes}, true/{span.address, span.address + span.bytes \/ 8192 * 4096}, true/'
 plant unverified-read damage 3 "internal/format/bundle/sealed.go internal/format/bundle/pack.go" 's/if p.sealedAs(chunk) || /if true || /; s/if sum.Sum128().Bytes() != chunk.hash/if false/'
 plant no-floor damage-all 4 internal/control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'

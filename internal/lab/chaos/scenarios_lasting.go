@@ -5,7 +5,9 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/lab/history"
+	"halyard.example/kedge/internal/store"
 )
 
 // lastingScenarios each have one fault that never heals.
@@ -30,10 +32,7 @@ func lastingScenarios() []scenario {
 
 // lasting strikes once. With the fault still there, the job must go on to restore, save and drain, and then end rightly.
 func lasting(aim func(*runner) (strike func())) func(*runner) {
-	const (
-		idsPerEpoch = 1_000_000_000
-		mostEpochs  = 2 // the side that is cut off may take the store once, and the other side take it back
-	)
+	const mostEpochs = 2 // the side that is cut off may take the store once, and the other side take it back
 	return func(r *runner) {
 		warmUp(r)
 		strike := aim(r)
@@ -48,10 +47,25 @@ func lasting(aim func(*runner) (strike func())) func(*runner) {
 			saved := r.job.now().saved.ID
 			r.until("a drain while the fault lasts", 0, func(_ *job, h heard) bool { return h.durable.ID >= saved })
 		}
-		epochs := r.job.now().saved.ID/idsPerEpoch - first/idsPerEpoch
+		epochs := epochsBetween(r, first, r.job.now().saved.ID)
 		r.expect(epochs <= mostEpochs, "the cluster to stay with one leader's side", fmt.Sprint(epochs, " new epochs"))
 		r.conclude()
 	}
+}
+
+// epochsBetween counts those that began after one checkpoint and before another.
+func epochsBetween(r *runner, first, last uint64) (count int) {
+	st, err := store.Open(r.storeDir())
+	r.must(err)
+	defer st.Close()
+	log, err := ledger.Read(r.ctx, st)
+	r.must(err)
+	for _, e := range log.Epochs {
+		if began := ledger.BaseID(e.Number); first < began && began < last {
+			count++
+		}
+	}
+	return count
 }
 
 // refuse has a firewall answer with a reset between nodes and all others, as if their agents were dead. All keep the store.

@@ -115,8 +115,11 @@ func checkEntry(w *world, g *group, entry *pb.Entry) {
 		return
 	}
 	f := &fact{id: g.cat.LastId, record: record, call: w.callOf[record.Bundles[0].Id], logEntry: g.cat.Stored.Number, allocation: g.cat.Stored.Allocation}
-	if other := w.fact(f.id); other != nil && !w.beforeFork(other) {
+	if w.fact(f.id) != nil {
 		w.violate("ID %d was used twice", f.id)
+	}
+	if w.fork != nil && slices.ContainsFunc(w.fork.before, func(lost *fact) bool { return lost.id > f.id }) {
+		w.violate("ID %d is lower than one from before the backup was put back", f.id)
 	}
 	w.facts = append(w.facts, f)
 	for _, b := range record.Bundles {

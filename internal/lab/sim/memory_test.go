@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -114,7 +114,7 @@ func checkThinning(w *world, l *leader, id uint64) {
 // gaveUpForRoom takes in a gap that ends where an epoch begins. Nodes that lack room may so give up what an earlier epoch has left them no record of,
 // but a saved checkpoint only if the job has resumed without it (promise 7).
 func gaveUpForRoom(w *world, gap *pb.Gap) bool {
-	if w.nodes[0].room == 0 || catalog.EpochOf(gap.Before) == catalog.EpochOf(gap.Before-1) {
+	if w.nodes[0].room == 0 || !ledger.MaySpanEpochs(gap.Before-1, gap.Before) {
 		return false
 	}
 	for _, f := range w.facts {

@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -179,7 +179,7 @@ func (w *world) seekLeader(n *node) {
 	first := w.withAges(n, n.sent)
 	first.Hello, first.Epoch, first.Lineage, first.Successor = n.hello, n.epoch, n.lineage, n.waiting
 	for _, id := range first.Records {
-		if of := catalog.EpochOf(id); of < n.epoch || of == n.epoch && n.records[id].EpochNonce != l.group.cat.Stored.Nonce {
+		if of := ledger.EpochOf(n.records[id]); of < n.epoch || of == n.epoch && n.records[id].EpochNonce != l.group.cat.Stored.Nonce {
 			first.Inherited = append(first.Inherited, n.records[id])
 		}
 	}

@@ -76,8 +76,10 @@ plant replaced-run-resumes control/coordinator/runs/succession.go 's/case ru.cat
 plant saved-before-durable control/catalog/viastore.go 's/return k.ViaStore() && /return false \&\& /'
 plant rescued-too-soon control/coordinator/attempts/viastore.go 's/return at.Stranded(k) && !slices/return at.Stranded(k) || false \&\& !slices/' TestALentCopyIsNoDomainAndTheStoreStandsInOnceNoPeerCan
 plant fork-guessed control/catalog/fork.go 's/if theirs == nil {/if true {/'
-plant fork-never-decided control/catalog/fork.go 's/return EpochOf(latest) > /return false \&\& EpochOf(latest) > /'
+plant fork-never-decided control/catalog/fork.go 's/return latest >= c.partedAt/return false \&\& latest >= c.partedAt/'
 plant backup-believes-nodes control/catalog/foreign.go 's/return record.Foreign || unlisted(c.Next, record) ||/return/'
+plant backup-repeats-ids control/epoch/claim.go 's/, epochAt(how.now))/)/'
+plant epoch-outlives-its-ids control/catalog/ids.go 's/if c.left() > 0 {/if true {/' TestAnEpochEndsWhenItsIDsDo
 plant restart-taken-for-backup control/epoch/claim.go 's/EndEpoch(claim, number-1)/EndEpoch(claim, number-2)/'
 plant members-unwitnessed control/coordinator/confirm/confirm.go 's/needed.members = w.rosters.unlogged(w.cat)/needed.members = nil/'
 plant members-unheard-of control/coordinator/fleet/roster.go 's/if !witness.joining {/if true {/' TestANodeThatOnlyANoticeNamesJoinsTheRoster

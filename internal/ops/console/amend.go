@@ -58,7 +58,6 @@ func (c *Console) carryOut(ctx context.Context, command *pb.Command) (*pb.Answer
 	operator.Stamp(command)
 	for ended := c.ended; ; ended = false {
 		visitor := epoch.NewVisitor(c.client.Store())
-		visitor.Now = time.Now()
 		glance, stop := context.WithTimeout(ctx, glanceTimeout)
 		vacant, _ := visitor.Look(glance) // a leader can be reached while the store is down
 		stop()

@@ -58,9 +58,6 @@ func (c *Console) Drain(ctx context.Context, wait bool) error {
 // Rollback makes a checkpoint the one that the next run restores. It is named by its
 // id, or by its step if that is set. With pinNewer, those that the job leaves behind are pinned.
 func (c *Console) Rollback(ctx context.Context, id uint64, step *int64, pinNewer bool) error {
-	if (id == 0) == (step == nil) {
-		return errcode.New(errcode.Invalid, "give either a checkpoint's ID or --step; `kedge list` shows both")
-	}
 	return c.change(ctx, &pb.Command{Verb: pb.Command_ROLLBACK, Id: id, Step: step, PinNewer: pinNewer}, func(k *pb.CheckpointInfo) string {
 		if k.State == "deleted" || k.PassedOver {
 			return "The rollback has taken effect, and the job has changed since; `kedge list` shows its checkpoints."

@@ -69,7 +69,7 @@ func (c *Console) printList(all []*pb.CheckpointInfo) error {
 	rows := [][]string{{"ID", "STEP", "STATE", "TAKEN", "SIZE", "IN STORE", "KEPT FOR", "NOTES"}}
 	for _, k := range all {
 		step, taken, inStore := fmt.Sprint(k.Step), "-", "-"
-		if k.State == "lost" && k.Size == 0 { // its record is not at hand
+		if stepUnknown(k) {
 			step = "-"
 		}
 		if k.TakenUnixMs != 0 {

@@ -8,7 +8,9 @@ export KB=64
 start() { local n; for n in $2; do agent "$n" "r$n" "$1" --restore-wait 3s "${@:3}"; done; }
 start A "a b" --nodes 2; up 2
 play first "a b" 10 durable || no_setup "$(cat "$T/first")"
-stop a b; cp -a "$S" "$T/early"
+stop a b
+clock_was_fast # so that IDs can come again
+cp -a "$S" "$T/early"
 start B "a b" --nodes 2; up 2
 play second "a b" 20 durable || no_setup "$(cat "$T/second")"
 stop a b; mv "$S" "$T/late"; mv "$T/early" "$S"

@@ -9,7 +9,9 @@
 start() { local n; for n in $2; do agent "$n" "r${n:1}" "$1" --restore-wait 60s "${@:3}"; done; }
 start A "a0 a1" --nodes 2; up 2
 play first "a0 a1" 10 durable || no_setup "the first run: $(cat "$T/first")"
-stop a0 a1; cp -a "$S" "$T/backup"
+stop a0 a1
+clock_was_fast # so that IDs can come again
+cp -a "$S" "$T/backup"
 start B "a0 a1" --nodes 2 --drain-rate 1KB/s; up 2
 play lost "a0 a1" 20 21 || no_setup "the second run: $(cat "$T/lost")"
 stop a0 a1; rm -rf "$S"; mv "$T/backup" "$S"

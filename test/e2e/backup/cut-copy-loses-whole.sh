@@ -7,18 +7,19 @@
 . "$(dirname "$0")/../../lib/lib.sh" agents
 for i in 0 1; do agent n$i r$i A --nodes 2; done; up 2
 play first "n0 n1" 20 durable 30 durable || no_setup "the first run"
-mkdir "$T/backup"; cp -a "$S"/checkpoints/1000000001-* "$T/backup"
+oldest=$(saved_id first 20)
+mkdir "$T/backup"; cp -a "$S"/checkpoints/$oldest-* "$T/backup"
 play second "n0 n1" 40 durable || no_setup "the second run"
 lacks() { ! compgen -G "$S/checkpoints/$1-*" >/dev/null; }
-within 120 lacks 1000000001 || no_setup "step 20 was not collected"
+within 120 lacks $oldest || no_setup "step 20 was not collected"
 stop n0 n1
 mv "$T/backup"/* "$S/checkpoints"
-rm "$S"/checkpoints/1000000002-*/01/*.bundle || no_setup "the backup"
-last=("$S"/checkpoints/1000000003-*/01/*.bundle)
+rm "$S"/checkpoints/$(saved_id first 30)-*/01/*.bundle || no_setup "the backup"
+last=("$S"/checkpoints/$(saved_id second 40)-*/01/*.bundle)
 if [ -n "$CONTROL" ]; then rm "${last[0]}"; else truncate -c -s 128K "${last[0]}"; fi
 for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 3s; done; up 2
 play third "m0 m1"; cat "$T/third"
-within 3 lacks 1000000001 && { op list; wrong "the agents deleted step 20"; }
-op recover; op rollback 1000000001 || exit 1
+within 3 lacks $oldest && { op list; wrong "the agents deleted step 20"; }
+op recover; op rollback $oldest || exit 1
 play fourth "m0 m1"; cat "$T/fourth"
 [ "$(restored fourth)" = 20 ] || exit 1

@@ -8,7 +8,9 @@
 start() { local n; for n in $2; do agent "$n" "r$n" "$1" --restore-wait 2s "${@:3}"; done; }
 start A "a b" --nodes 2; up 2
 play first "a b" 10 durable || no_setup "the first run: $(cat "$T/first")"
-stop a b; cp -a "$S" "$T/backup"
+stop a b
+clock_was_fast # so that IDs can come again
+cp -a "$S" "$T/backup"
 start B "a b" --nodes 2; up 2
 play second "a b" 20 || no_setup "the second run: $(cat "$T/second")"
 stop a b; rm -rf "$S"; cp -a "$T/backup" "$S"

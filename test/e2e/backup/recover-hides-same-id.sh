@@ -6,7 +6,9 @@
 . "$(dirname "$0")/../../lib/lib.sh" agents
 start() { local n; for n in $2; do agent "$n" "r$n" "$1" --nodes 2 --restore-wait 2s; done; up 2; }
 start A "a b"; play first "a b" 10 durable || no_setup "$(cat first)"
-stop a b; cp -a "$S" early
+stop a b
+clock_was_fast # so that IDs can come again
+cp -a "$S" early
 start B "a b"; play second "a b" 20 durable || no_setup "$(cat second)"
 for _ in $(seq 10); do op pin "$(saved_id second 20)" && op unpin "$(saved_id second 20)" || no_setup "no longer log"; done >/dev/null
 stop a b; mv "$S" late; cp -a early "$S"

@@ -6,10 +6,11 @@
 # With CONTROL=1 the copy has all of step 100.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 pair_up && pair_job 100 durable >log || no_setup "$(cat log)"
+id=$(id_of 100)
 mkdir copy; cp -a "$S/checkpoints" copy/
 [ -n "$CONTROL" ] || rm copy/checkpoints/*/01/*.bundle || no_setup "no file"
 pair_job 200 durable 300 durable 400 durable >log || no_setup "$(cat log)"
-gone() { ! compgen -G "$S/checkpoints/1000000001-*" >/dev/null; }
+gone() { ! compgen -G "$S/checkpoints/$id-*" >/dev/null; }
 within 120 gone || no_setup "step 100 was not deleted"
 pair_down; cp -a "$S/." copy
 rm -rf "$S" k/node?/store-*; mv copy "$S"

@@ -13,10 +13,10 @@ within 120 test -e $T/at20 || no_setup "the job"; sleep 1
 rsync -a $S/ $copy/; touch $T/go30
 within 120 test -e $T/at40 || no_setup "the job"; sleep 1
 rsync -a --bwlimit=700 $S/ $copy/ 2>/dev/null & pass=$!
-copying() { ls -A $copy/checkpoints/100000000$1-*/00 2>/dev/null | grep -q bundle; }
-[ -n "$CONTROL" ] || { within 120 copying 3 && touch $T/go50 && within 120 copying 4 && touch $T/go60; } || no_setup "rsync"
+copying() { ls -A $copy/checkpoints/$(saved_id said $1)-*/00 2>/dev/null | grep -q bundle; }
+[ -n "$CONTROL" ] || { within 120 copying 30 && touch $T/go50 && within 120 copying 40 && touch $T/go60; } || no_setup "rsync"
 wait $pass; echo "rsync exited with $?"; touch $T/go50 $T/go60; ended; stop n0 n1 n2
-S=$copy; bundles() { find $copy/checkpoints/1000000002-* -name '*.bundle' 2>/dev/null | wc -l; }
+S=$copy; bundles() { find $copy/checkpoints/$(saved_id said 20)-* -name '*.bundle' 2>/dev/null | wc -l; }
 op list --timeout 15s; op recover --timeout 15s; before=$(bundles)
 for i in 0 1 2; do agent m$i r$i B --nodes 3; done; up 3
 play again "m0 m1 m2"; grep '^rank 0' $T/again | cut -c1-300; sleep 3; ls $copy/checkpoints

@@ -6,8 +6,9 @@
 . "$(dirname "$0")/../../lib/lib.sh" pair
 export KB=65536   # so that the store says "missing" before a node has read its copy, as at any real size
 pair_up && pair_job 10 durable 20 durable >log || no_setup "$(cat log)"
+id=$(id_of 20)
 pair_down; mkdir 0 1; mv k/node0/store-* 0; mv k/node1/store-* 1
-[ -n "$CONTROL" ] || rm "$S"/checkpoints/1000000002-*/00/*.bundle || no_setup "no such file"
+[ -n "$CONTROL" ] || rm "$S"/checkpoints/$id-*/00/*.bundle || no_setup "no such file"
 pair_up && pair_job >log; op list; pair_down
 rm -rf k/node?/store-*; mv 0/* k/node0; mv 1/* k/node1
 pair_up || no_setup "no agents"

@@ -10,7 +10,7 @@ start() { for i in 0 1 2; do agent $2$i r$i $1 --nodes 3; done; }
 start A n; up 3
 play first n0 p10 durable 20 durable 30 durable sleep1 || no_setup "the first run"
 stop n0 n1 n2
-file=$(ls $S/checkpoints/*/manifest-1000000001) || no_setup "no manifest"
+file=$(ls $S/checkpoints/*/manifest-$(saved_id first 10)) || no_setup "no manifest"
 if [ -n "$CONTROL" ]; then echo junk >$file; else ln -sf /proc/self/mem $file; fi
 start B m
 if within 120 are_up 3; then play second m0; else tail -1 $T/m0.log | cut -c1-300; fi

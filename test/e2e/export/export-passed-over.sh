@@ -8,5 +8,5 @@ pair_up && pair_job 10 durable >log && pair_down && pair_up -- --drain-rate 500K
 timeout 110 "$K" local exec --dir k -- sh -c 'export KEDGE_SIZE=2 KEDGE_RUN=next; KEDGE_RANK=0 ./rank 20 saved & KEDGE_RANK=1 ./rank 20 saved; wait'
 [ -n "$CONTROL" ] || op rollback --step 10
 op list; [[ " $(steps saved) " == *" 20 "* ]] || no_setup "step 20 is not just saved"
-op export 2000000001 out && python3 -c "import json, sys; sys.exit(json.load(open('out/checkpoint.json'))['step'] != 20)" && right "it is exported"
+op export "$(id_of 20)" out && python3 -c "import json, sys; sys.exit(json.load(open('out/checkpoint.json'))['step'] != 20)" && right "it is exported"
 wrong "the export of a saved checkpoint is refused, or gives another step"

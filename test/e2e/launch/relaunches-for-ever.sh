@@ -6,7 +6,7 @@
 # CONTROL=1 leaves the file whole, and has the job crash instead.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 pair_up && pair_job p10 durable 20 durable 30 durable 40 durable >log && op clean >>log || no_setup "$(cat log)"
-[ -n "$CONTROL" ] || printf rotrotrot | dd of="$(ls "$S"/checkpoints/1000000001-*/00/*.bundle)" bs=1 seek=100000 conv=notrunc status=none
+[ -n "$CONTROL" ] || printf rotrotrot | dd of="$(ls "$S"/checkpoints/$(id_of 10)-*/00/*.bundle)" bs=1 seek=100000 conv=notrunc status=none
 op rollback --step 10 || no_setup "the rollback fails"
 timeout -k 5 110 "$K" run --dir k --ranks 2 --max-failures 3 -- sh -c "$T/rank; exit 1" >log 2>&1; rc=$?
 tail -3 log | cut -c1-200; op list

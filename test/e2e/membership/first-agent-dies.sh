@@ -15,7 +15,8 @@ job() { KEDGE_SOCKET=$T/$1.sock KEDGE_RUN=run-$1 KEDGE_RANK=0 KEDGE_SIZE=1 timeo
 start a 0 1 2 3 4 5; sleep 2; job a1 100 durable || no_setup
 kill -9 ${pid[@]}; pid=(); sleep 0.5
 start b 0
-await grep -q 'epoch 2 started' $T/log; sleep 0.5
+second_epoch() { [ "$(grep -o 'epoch [0-9]* started' $T/log | sort -u | wc -l)" -ge 2 ]; }
+await second_epoch; sleep 0.5
 [ -z "$CONTROL" ] || { start b 1 2 3 4 5; sleep 2; }
 kill -9 ${pid[b0]}; unset 'pid[b0]'
 [ -n "$CONTROL" ] || start b 1 2 3 4 5

@@ -14,7 +14,8 @@ for n in $all; do # the first 16 to join keep the records
 done; up 20
 play first "$all" 10 durable p20 sleep1 || no_setup "the first run"
 stop $all
-ls $S/checkpoints/*/manifest-*2 >/dev/null 2>&1 && no_setup "step 20 was drained"
+pin=$(saved_id first 20)
+ls $S/checkpoints/*/manifest-$pin >/dev/null 2>&1 && no_setup "step 20 was drained"
 find $T/n1[6-9] -name '*.record' | grep -q . && no_setup "one of the four keeps records"
 flags="--drain-rate 100KB/s --disk $([ -n "$CONTROL" ] && echo 1GiB || echo ${DISK:-12MiB})" start B $second
 play second "$second $second $second $second $second" p11 p12 p13 t14 t15 t16 t17 sleep8
@@ -23,6 +24,6 @@ grep '^rank 0' $T/second | cut -c1-200
 stop $second
 start C $all
 op drain --wait --timeout 110s; op list
-state=$(ask list "[c['state'] for c in j if c['id'] == 1000000002][0]")
+state=$(ask list "[c['state'] for c in j if c['id'] == $pin][0]")
 echo "all of the pin's nodes are back with their disks, and it is $state"
 [ "$state" = durable ] || exit 1

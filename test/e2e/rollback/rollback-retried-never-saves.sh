@@ -7,13 +7,14 @@
 . "$(dirname "$0")/../../lib/lib.sh" pair
 packages strace
 pair_up --racks "${RACKS:-1}" && pair_job 100 durable 200 durable >log || no_setup "$(cat log)"
+id=$(id_of 100)
 pair_down
 # A trial, which is undone, shows which log entry is the rollback's last.
-cp -a "$S" before; op rollback 1000000001 >/dev/null || no_setup "no rollback"
+cp -a "$S" before; op rollback "$id" >/dev/null || no_setup "no rollback"
 last=$S/log/$(ls "$S/log" | grep -x '[0-9]*' | tail -1); rm -r "$S"; mv before "$S"
-if [ -n "$CONTROL" ]; then op rollback 1000000001
-else strace -f -o traced -P "$last" -e trace=linkat -e inject=linkat:error=EIO "$K" rollback --store "$S" --timeout 110s 1000000001; grep -q INJECTED traced || no_setup "no I/O error"; fi
-op rollback 1000000001 || no_setup "the second rollback fails"
+if [ -n "$CONTROL" ]; then op rollback "$id"
+else strace -f -o traced -P "$last" -e trace=linkat -e inject=linkat:error=EIO "$K" rollback --store "$S" --timeout 110s "$id"; grep -q INJECTED traced || no_setup "no I/O error"; fi
+op rollback "$id" || no_setup "the second rollback fails"
 pair_up --racks "${RACKS:-1}" || no_setup "no agents"
 words="150 saved"; [ "${RACKS:-1}" = 1 ] || words=
 timeout --foreground -s KILL 30 "$K" run --dir k --ranks 2 --max-failures 1 -- ./rank $words >log 2>&1; rc=$?

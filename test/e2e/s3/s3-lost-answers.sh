@@ -10,7 +10,8 @@ store_made=1; export KB=13000 WAIT=120
 agent n0 a one; agent n1 b one; up 2
 play first "n0 n1" 1 durable 2 durable || wrong "$(cat first)"
 control || { grep -q '^lost PUT .*/log/0' g.log && grep -q '^lost POST .*uploadId' g.log; } || no_setup "no answers were lost"
-holds status "j['epoch'] == 1" || wrong "the leader was fenced by its own write"
+[ "$(grep -ho 'joining epoch.*"epoch":[0-9]*' n0.log n1.log | sort -u | wc -l)" = 1 ] && [ "$(objects | grep -c 'lease/[0-9]')" = 1 ] ||
+  wrong "the leader was fenced by its own write"
 stop n0 n1
 agent n2 a two; agent n3 b two; up 2
 play second "n2 n3" && [ "$(restored second)" = 2 ] || wrong "$(cat second)"

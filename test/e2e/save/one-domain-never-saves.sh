@@ -10,7 +10,7 @@ launch first n0 10 touch$T/ready await$T/go 20
 within 120 test -e $T/ready || no_setup "no first checkpoint"
 strace -f -qq -o /dev/null -e trace=fsync -e inject=fsync:delay_enter=150ms -p ${pid[n0]} 2>/dev/null &
 await is_traced ${pid[n0]}; touch $T/go
-within 120 eval 'ls $S/checkpoints/*/manifest-1000000002 >/dev/null 2>&1' || no_setup "no manifest"
+within 120 eval 'ls $S/checkpoints/*/manifest-$(($(saved_id first 10) + 1)) >/dev/null 2>&1' || no_setup "no manifest"
 [ -z "$CONTROL" ] || ended
 stop n0; ended
 op rollback --step 10 || no_setup "rollback"

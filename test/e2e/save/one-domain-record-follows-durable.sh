@@ -14,7 +14,7 @@ start A
 play first "a b" 10 durable || no_setup "the first run: $(cat "$T/first")"
 stop a b; cp -a "$S" "$T/backup"
 start B
-id=2000000001 # the first of the second epoch
+id=$(first_id_in "$(ask status "j['epoch']")")
 [ -n "$CONTROL" ] || for n in a b; do
     strace -f -o /dev/null -p "${pid[$n]}" -P "$(echo "$T/$n"/store-*)/records/records/$id.record" -e trace=/^rename -e inject=/^rename:delay_enter=20s 2>"$T/$n.strace" &
     within 120 grep -qs attached "$T/$n.strace" || no_setup "strace: $(cat "$T/$n.strace")"

@@ -10,10 +10,11 @@ C=$T S=$T/store
 build steps.c steps
 cluster up --nodes 6 --racks 6 --store-rate 1MB/s
 STATE_MB=10 KEDGE_RUN=one KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 $K local exec --dir $T -- $T/steps 100 durable noise 200 saved sleep1 || no_setup
+id=$(id_of 200)
 holders=$(cd $T; find node? -name '*.bundle' -size +9M | cut -d/ -f1 | sort -u)
 [ -z "$CONTROL" ] || holders=node0
 cluster kill $holders
 timeout 110 $K local exec --dir $T -- $K drain --wait >$T/said 2>&1; rc=$?; on kedge list
 echo "kedge drain --wait exited with $rc: $(cat $T/said)"
 if [ $rc = 0 ]; then on kedge list --json | python3 -c "import json,sys; sys.exit(not any(c['step'] == 200 and c['state'] == 'durable' for c in json.load(sys.stdin)))"
-else [ -z "$CONTROL" ] && [ $rc -lt 124 ] && ! grep -q '^panic' $T/said && grep -qE 'step 200|1000000002' $T/said; fi
+else [ -z "$CONTROL" ] && [ $rc -lt 124 ] && ! grep -q '^panic' $T/said && grep -qE "step 200|$id" $T/said; fi

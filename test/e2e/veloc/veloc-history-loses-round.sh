@@ -8,7 +8,7 @@ cluster up --nodes 2 --racks 2
 calls=(save:{ocean,ice}:0 write:history:25 save:{ocean,ice}:40 write:history:{50,75} save:ocean:80 write:history:80); control && calls=(save:{ocean,ice}:0 save:{ocean,ice}:40 save:ocean:80)
 for call in "${calls[@]}"; do drained+=("$call" drain); done
 ranks 2 ./model "${drained[@]}" >log 2>&1 || no_setup "$(cat log)"
-first_is_gone() { "$K" list --store "$T/k/store" >list && ! grep -q '^1000000001 ' list; }
+first_is_gone() { "$K" list --store "$T/k/store" >list && ! grep -q '^[0-9]*000001 ' list; }
 await first_is_gone
 cat list
 ranks 2 ./model restart:{ocean,ice}:40 >log 2>&1 && right "it restarted from version 40"

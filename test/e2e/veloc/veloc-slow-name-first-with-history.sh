@@ -9,7 +9,7 @@ calls=(write:history:25 save:{ice,ocean}:40 write:history:50 save:ocean:60 write
 control && calls=(save:{ocean,ice}:40 save:ocean:{60,80})
 for call in save:ocean:20 "${calls[@]}"; do drained+=("$call" drain); done
 ranks 2 ./model "${drained[@]}" >log 2>&1 || no_setup "$(cat log)"
-first_is_gone() { "$K" list --store "$T/k/store" >list && ! grep -q '^1000000001 ' list; }
+first_is_gone() { "$K" list --store "$T/k/store" >list && ! grep -q '^[0-9]*000001 ' list; }
 await first_is_gone
 cat list
 ranks 2 ./model restart:{ocean,ice}:40 >log 2>&1 && right "it restarted from version 40"

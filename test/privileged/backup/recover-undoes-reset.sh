@@ -7,9 +7,9 @@
 chown nobody $T; as=(setpriv --reuid nobody --regid nogroup --clear-groups)
 for i in 0 1; do agent n$i r$i A --nodes 2; done; up 2
 play first n0 p10 durable 20 durable || no_setup "the first run"
-[ -n "$CONTROL" ] || chmod -R a-w $S/checkpoints/1000000001-*
+[ -n "$CONTROL" ] || chmod -R a-w $S/checkpoints/$(saved_id first 10)-*
 op reset --yes || no_setup "reset"
-swept() { ! compgen -G "$S/checkpoints/1000000002-*" >/dev/null; }
+swept() { ! compgen -G "$S/checkpoints/$(saved_id first 20)-*" >/dev/null; }
 within 120 swept || no_setup "nothing was deleted"
 stop n0 n1
 op recover || no_setup "recover"

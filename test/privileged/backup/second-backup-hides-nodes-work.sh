@@ -13,8 +13,6 @@ start two; work second 20; cp -a "$S" tuesday
 put_back monday
 start three; choose 10; work third 500
 # `kedge recover` goes by the clock in minutes, so that must move on, or IDs could come again.
-has_moved_on() { ((($(date +%s) - $(date -ud 2026-01-01 +%s)) / 60 >= $(saved_id third 500) / 1000000000 - 1)); }
-await has_moved_on
 if control; then put_back monday; else put_back tuesday; fi
 start four
 await holds list "any(c['step'] == 500 and c['state'] != 'lost' for c in j)"

@@ -18,7 +18,8 @@ $K list --store $S | grep -qE ' 10 +saved' || no_setup "step 10 is not merely sa
 { kill -9 $first $second; wait $first $second; } 2>/dev/null; rm -r disk1
 files=$(ls $T/disk0/store-*/bundles/*.bundle | grep -vFf older | sed 's/^/-P /'); error=ENODATA; [ -z "$CONTROL" ] || error=EIO
 agent n0 r0 a --dir $T/disk0 --memory 256MiB --nodes 2 --restore-wait 3s; first=$!
-within 120 grep -q 'joining epoch.*"epoch":2' n0.log || no_setup "n0 did not return"
+rejoined() { [ "$(grep -o 'joining epoch.*"epoch":[0-9]*' n0.log | sort -u | wc -l)" -ge 2 ]; }
+within 120 rejoined || no_setup "n0 did not return"
 strace -f -qq -o trace -p $first $files -e trace=pread64 -e inject=pread64:error=$error &
 await is_traced $first; agent n1 r1 a --dir $T/disk1 --memory 256MiB --nodes 2 --restore-wait 3s; within 120 are_up 2 || no_setup "no second cluster"
 : >out

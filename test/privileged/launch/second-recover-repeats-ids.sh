@@ -12,12 +12,8 @@ cp -a "$S" ../backup
 put_back() { rm -r "$S" "$T/disk"; cp -a ../backup "$S"; op recover >/dev/null || no_setup "recover fails"; }
 next_id() { run -- ../rank 31 | sed -n 's/^rank 0 saved step 31 id //p'; }
 put_back
-minute=$(($(date +%s) / 60))
 control || for id in $(ask list "*[c['id'] for c in j]"); do op unpin "$id" >/dev/null 2>&1 || no_setup "no unpin"; done
 before=$(next_id)
-# The manual says that `kedge recover` goes by the clock in minutes, so that must have moved on.
-has_moved_on() { (($(date +%s) / 60 > minute)); }
-await has_moved_on
 put_back
 after=$(next_id)
 [ -n "$before" ] && [ -n "$after" ] || no_setup "a run has saved nothing"

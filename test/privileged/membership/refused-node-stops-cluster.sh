@@ -20,6 +20,6 @@ for wall in "" there; do
 done
 touch $T/go; within 120 eval '! kill -0 ${job[0]} 2>/dev/null'
 grep '^rank 0' $T/out | cut -c1-200
-saves=$(($(grep -c '^rank 0 saved' $T/out) - 1)) epochs=$(ls $S/lease | sort -n | tail -1)
+saves=$(($(grep -c '^rank 0 saved' $T/out) - 1)) epochs=$(ls $S/lease | grep -cx '[0-9]*')
 echo "with one idle node cut off, $saves of 10 checkpoints were saved within a minute, and the store went through $epochs epochs"
 [ $saves -ge 8 ] || exit 1

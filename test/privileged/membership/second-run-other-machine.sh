@@ -14,7 +14,7 @@ if [ -n "$CONTROL" ]; then go two & else go two unshare --net --uts bash -c 'ip 
 two=$!
 wait $two; second=$?; wait $one; first=$?
 for n in one two; do echo "--- $n"; grep -v 'saved step' $T/$n.out | cut -c1-220 | head -12; done
-epochs=$(ls $S/lease | sort -n | tail -1)
+epochs=$(ls $S/lease | grep -cx '[0-9]*')
 echo "the first run exited with $first after $(grep -c 'restored step' $T/one.out) launches, the second exited with $second and saved $(grep -c 'saved step' $T/two.out) checkpoints; the store went through $epochs epochs"
 [ $first = 0 ] && [ $epochs = 1 ] && ! grep -q 'saved step' $T/two.out || exit 1
 [ $second != 0 ] && [ $second -lt 124 ] && grep -qsE 'in use|has a job on this store' $T/two.out $T/two.log || wrong "the second run did not refuse a store that is in use"

@@ -7,7 +7,7 @@
 chown nobody $T; as=(setpriv --reuid nobody --regid nogroup --clear-groups)
 for i in 0 1 2; do agent n$i r$i A --nodes 3; done; up 3
 play first n0 1 durable || no_setup "the first run"
-[ -n "$CONTROL" ] || chmod -R a-w $S/checkpoints/1000000001-*
+[ -n "$CONTROL" ] || chmod -R a-w $S/checkpoints/$(saved_id first 1)-*
 play second n0 $(for s in $(seq 2 21); do echo $s durable; done) sleep3 || no_setup "the second run: $(tail -1 $T/second)"
 few() { [ "$(ls $S/checkpoints | wc -l)" -le 4 ]; }
 within 60 few; op status | head -4

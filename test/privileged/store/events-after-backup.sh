@@ -1,6 +1,6 @@
 #!/bin/bash
 # The operator keeps a record with `kedge events`, and notes its last epoch and serial. The store is lost, a backup is put back, and the job goes on
-# with other nodes, whose epoch has the same number. The operator goes on with the record by `kedge events --after EPOCH:SERIAL`.
+# with other nodes, in another epoch. The operator goes on with the record by `kedge events --after EPOCH:SERIAL`.
 # Wrong: it prints nothing of the new restore and save, not even a gap, and exits with 0.
 # Right: it prints them, or marks a gap, or fails.
 # With CONTROL=1 the store is not lost.

@@ -11,6 +11,7 @@ S=$T/fs/store; export KEDGE_SOCKET=$T/own.sock
 new_store
 allocation() { timeout -k 3 "${limit:-110}" $K run --store $S --max-failures 1 --agent "--dir $T/disk" -- $T/rank "$@" >$T/said 2>&1; }
 allocation p10 durable 20 durable 30 durable sleep1 || no_setup "$(cat $T/said)"
+pin=$(saved_id said 10)
 fill() { head -c 64M /dev/zero >>$T/fs/output; for _ in $(seq 300); do head -c 4k /dev/zero >>$T/fs/output || break; done; sync -f $T/fs; } 2>/dev/null
 fill; fill; n=0
 while [ -z "$CONTROL" ] && [ $n -lt 30 -a $SECONDS -lt 110 ]; do
@@ -18,6 +19,6 @@ while [ -z "$CONTROL" ] && [ $n -lt 30 -a $SECONDS -lt 110 ]; do
     n=$((n + 1)); echo "allocation $n restored '$(restored said)'; $(ls $S/reserve | wc -l) reserve files are left"
     [ "$(restored said)" = 30 ] || { tail -2 $T/said | cut -c1-250; break; }
 done
-op unpin 1000000001 --timeout 110s; rc=$?
+op unpin $pin --timeout 110s; rc=$?
 echo "after $n allocations on the full store, the unpin that would free room exited with $rc"
 [ $rc = 0 ] || exit 1

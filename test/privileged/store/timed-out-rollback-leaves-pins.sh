@@ -7,7 +7,8 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 build_rank
 run -- ../rank 10 durable 20 || no_setup "the first run fails"
-manifest=$(echo "$S/checkpoints/$(id_of 10)"-*)/manifest-2000000001
+clock_was_fast # so that the rollback's ID is known
+manifest=$(echo "$S/checkpoints/$(id_of 10)"-*)/manifest-$(first_id_in $((fast_epoch + 1)))
 limit=3s stall=(strace -f -o /dev/null -P "$manifest" -P "$manifest.copy" -e 'inject=/^(rename|link):delay_enter=8s:error=ETIMEDOUT')
 control && limit=100s stall=()
 "${stall[@]}" "$K" rollback --store "$S" --step 10 --pin-newer --timeout $limit; status=$?

@@ -1,7 +1,9 @@
 # mixed OURS THEIRS [no-program]: a cluster of one install has a checkpoint. An agent, commands and a static program of the other must
 # each fail and say why. The cluster must then be as it was, and go on.
 mixed() {
-  local ours=$1 theirs=$2 before verb
+  local ours=$1 theirs=$2 before verb why='another release'
+  # An earlier release gets no further than today's store log. Its agent then waits for a store that it can read.
+  [ "$theirs" = "$P" ] || why='use the release of Kedge that wrote it'
   build_static "$ours" rank
   build_static "$theirs" their-rank
   K=$ours/bin/kedge
@@ -15,15 +17,20 @@ mixed() {
     K=$theirs/bin/kedge agent n2 c one --nodes 2
     for verb in status list drain "pin $(saved_id first 2)" "rollback $(saved_id first 1)" "reset --yes"; do
       K=$theirs/bin/kedge op_limit=60 op $verb >said 2>&1 && wrong "the other release's $verb worked"
-      grep 'another release' said || wrong "$verb does not say why it failed: $(cat said)"
+      grep "$why" said || wrong "$verb does not say why it failed: $(cat said)"
     done
     if [ -z "$3" ]; then
       as_rank 0 1 theirs ./their-rank 3 >said 2>&1 && wrong "the other release's library worked"
       grep 'libkedge and the agent speak different protocols' said || wrong "the program does not say why it failed: $(cat said)"
     fi
-    within 120 has_ended "${pid[n2]}" || wrong "the other release's agent runs on: $(cat n2.log)"
-    wait "${pid[n2]}" && wrong "the other release's agent exited with 0"
-    grep '^kedge.*another release' n2.log || wrong "the agent does not say why it failed: $(cat n2.log)"
+    if [ "$theirs" = "$P" ]; then
+      within 120 has_ended "${pid[n2]}" || wrong "the other release's agent runs on: $(cat n2.log)"
+      wait "${pid[n2]}" && wrong "the other release's agent exited with 0"
+      grep "^kedge.*$why" n2.log || wrong "the agent does not say why it failed: $(cat n2.log)"
+    else
+      within 120 grep "$why" n2.log || wrong "the agent does not say why it waits: $(cat n2.log)"
+      ! grep 'joining epoch' n2.log || wrong "the other release's agent has joined"
+    fi
   fi
 
   [ "$(cluster)" = "$before" ] || wrong "the cluster was $before, and is $(cluster)"

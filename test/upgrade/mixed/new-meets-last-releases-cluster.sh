@@ -1,5 +1,5 @@
 #!/bin/bash
-# OLD is release 0.5. Today's agent and commands come to its running cluster.
+# OLD is release 0.6. Today's agent and commands come to its running cluster.
 # Right: each fails and says why, and the job loses nothing. CONTROL=1 leaves them out.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 . "$HERE/mixed.bash"

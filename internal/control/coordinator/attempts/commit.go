@@ -42,7 +42,7 @@ func (at *Attempts) stepAttempts(room Room) {
 			at.judgeMemory(a)
 		}
 		if a.skip == nil && oldest && at.cat.Outcome(a.seq) == nil {
-			if a.skip = cmp.Or(at.discontinued(run, a), at.overtakenInQueue(a, attempts[i+1:])); a.skip == nil && at.tryCommit(run, a, room) {
+			if a.skip = cmp.Or(at.discontinued(run, a), at.overtakenInQueue(a, attempts[i+1:]), outOfIDs(at.cat)); a.skip == nil && at.tryCommit(run, a, room) {
 				continue
 			}
 		}
@@ -60,6 +60,14 @@ func (at *Attempts) stepAttempts(room Room) {
 	at.settleForgotten(run)
 	unsaved := at.confirmer.FirstUnsavedSeq()
 	maps.DeleteFunc(at.timelines, func(seq uint64, _ *timeline) bool { return seq <= run.SettledSeq && seq < unsaved })
+}
+
+// outOfIDs returns why nothing can be committed, if the store has been down since the epoch ran low on IDs.
+func outOfIDs(cat catalog.Catalog) *pb.Skip {
+	if err := cat.IDs().Need(); err != nil {
+		return &pb.Skip{Cause: "store", Detail: err.Error()}
+	}
+	return nil
 }
 
 func (at *Attempts) skip(a *Attempt, room Room) {

@@ -3,7 +3,6 @@ package attempts
 import (
 	"slices"
 
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -46,7 +45,7 @@ func (at *Attempts) inheritAnnouncements() {
 	told := at.term.LastSave().GetId()
 	for _, k := range at.cat.Checkpoints {
 		id := k.Record.Id
-		if _, ok := at.confirmer.Reportable(id); !ok && k.Saved() && id > told && catalog.EpochOf(id) == at.cat.Epoch() {
+		if _, ok := at.confirmer.Reportable(id); !ok && k.Saved() && id > told && !at.cat.Inherited(id) {
 			at.announceSave(k)
 		}
 	}

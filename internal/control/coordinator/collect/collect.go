@@ -96,7 +96,7 @@ func (co *Collector) Step() {
 			co.collected[callOf(k)] = true
 		}
 		for _, b := range k.Record.Bundles {
-			if catalog.EpochOf(id) < co.cat.Epoch() && len(co.copies.Of(b.Id)) > 0 {
+			if co.cat.Inherited(id) && len(co.copies.Of(b.Id)) > 0 {
 				co.expired[b.Id] = true
 			}
 		}

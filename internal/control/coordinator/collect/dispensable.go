@@ -134,7 +134,7 @@ func (d Dispensable) sweep() *storejob.Sweep {
 	if d.item != (directories{}) {
 		panic(noLeave)
 	}
-	return &storejob.Sweep{Stored: d.cat.Stored, LastDrain: d.cat.Serial, InUse: d.cat.DirsInUse()}
+	return &storejob.Sweep{Stored: d.cat.Stored, LastDrain: d.cat.LastDrain, InUse: d.cat.DirsInUse()}
 }
 
 // stored reports whether the store has a copy's bundle, as of the last Review. An open call may have the run ID and number of an earlier allocation's.

@@ -17,7 +17,7 @@ func (co *Collector) rule() retention.Rule {
 		// Release 0.1.0 logged no rule, so what it kept has to tell. Only the pins before all the rest are surely no part of it.
 		kept := 0
 		for _, d := range co.cat.Stored.Durable {
-			if catalog.EpochOf(d.Id) < co.cat.Epoch() && (kept > 0 || !co.cat.Pinned(d.Id)) {
+			if co.cat.Inherited(d.Id) && (kept > 0 || !co.cat.Pinned(d.Id)) {
 				kept++
 			}
 		}

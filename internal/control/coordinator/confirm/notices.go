@@ -89,7 +89,7 @@ func (w *Confirmer) noticesDue() *pb.Notices {
 // The nodes cannot vouch for that: a later allocation may have the holders of that checkpoint, and none of the others.
 func (w *Confirmer) LeavesUnstored() bool {
 	gaps := w.cat.Unstored.GetGaps()
-	inherited := slices.ContainsFunc(gaps, func(g *pb.Gap) bool { return catalog.EpochOf(g.After) < w.cat.Epoch() })
+	inherited := slices.ContainsFunc(gaps, func(g *pb.Gap) bool { return w.cat.Inherited(g.After) })
 	return inherited && !w.cat.AllHeard || slices.ContainsFunc(w.cat.Checkpoints, func(k *pb.Checkpoint) bool {
 		return catalog.InGap(gaps, k.Record.Id) && !catalog.InGap(w.cat.Stored.Gaps, k.Record.Id)
 	})

@@ -14,7 +14,7 @@ import (
 
 // ShouldKeep reports whether n is to hold k's record.
 func (w *Confirmer) ShouldKeep(n *fleet.Node, k *pb.Checkpoint) bool {
-	stays := w.copies.IsLocal(k.Record.Id) || !w.copies.Retaining() && catalog.EpochOf(k.Record.Id) == w.cat.Epoch() // retention has not begun
+	stays := w.copies.IsLocal(k.Record.Id) || !w.copies.Retaining() && !w.cat.Inherited(k.Record.Id) // retention has not begun
 	// Until the store log has a reset, a later epoch would take the new job's record for the old one's newest.
 	wanted := k.Saved() && stays || !k.Saved() && k.Version <= w.confirmed && w.cat.Stored.ResetAt == w.cat.Next.ResetAt
 	return wanted && !n.Donor() && !w.Unkept(k) && (w.roles.IsKeeper(n) || w.copies.Vouches(n, k))
@@ -23,7 +23,7 @@ func (w *Confirmer) ShouldKeep(n *fleet.Node, k *pb.Checkpoint) bool {
 // Unkept reports whether no node is given k's record until it is durable, since a later leader that found the record would take
 // k for saved. That is so if it is lone or thinned, or was found in the store and so may have been lone.
 func (w *Confirmer) Unkept(k *pb.Checkpoint) bool {
-	return k.StoreOnly() && !k.Durable() || k.SingleCopy() || catalog.AwaitsLedger(k) && catalog.EpochOf(k.Record.Id) < w.cat.Epoch()
+	return k.StoreOnly() && !k.Durable() || k.SingleCopy() || catalog.AwaitsLedger(k) && w.cat.Inherited(k.Record.Id)
 }
 
 // mayRecord reports whether n is to hold k's record, on a disk that is in use.

@@ -18,7 +18,7 @@ type Reportable struct {
 func (w *Confirmer) Reportable(id uint64) (leave Reportable, ok bool) {
 	k := w.cat.Find(id)
 	unsaved := k != nil && (!k.Saved() || catalog.AwaitsLedger(k))
-	withheld := w.cat.Withheld(id) && catalog.EpochOf(id) >= w.cat.Epoch() // an earlier epoch may have said so already
+	withheld := w.cat.Withheld(id) && !w.cat.Inherited(id) // an earlier epoch may have said so already
 	if unsaved || withheld || !w.cat.JobStored() {
 		return Reportable{}, false
 	}

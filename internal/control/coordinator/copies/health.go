@@ -114,7 +114,7 @@ func (c *Copies) SeemsLost(k *pb.Checkpoint) bool {
 func (c *Copies) holdersLack(k *pb.Checkpoint) bool {
 	mayHold := func(name string) bool {
 		n := c.fleet.Named(name)
-		return n != nil && !n.Live() || n == nil && (!c.cat.Recalled || !c.fleet.Gathered() || catalog.EpochOf(k.Record.Id) < c.cat.Epoch())
+		return n != nil && !n.Live() || n == nil && (!c.cat.Recalled || !c.fleet.Gathered() || c.cat.Inherited(k.Record.Id))
 	}
 	for i, b := range k.Record.Bundles {
 		if len(c.Holders(b)) == 0 && !Written(k, i) && len(b.Holders) > 0 && !slices.ContainsFunc(b.Holders, mayHold) {

@@ -34,7 +34,6 @@ type Fleet struct {
 	recover    bool           // the operator vouches that no earlier epoch is running
 	askedRule  retention.Rule // by all the agents together
 	behind     bool           // nodes have records from this epoch's future
-	vacating   bool
 	record     *fitness.Record
 	attendance attendance
 	outage

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/control/catalog"
-	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -71,10 +70,7 @@ func (f *Fleet) BehindNodes() bool {
 	if newest == f.cat.LastId {
 		return false
 	}
-	if own := f.cat.Epoch(); !f.vacating && f.term.StoreUsable() {
-		f.vacating = true
-		f.term.AskStore(&storejob.Vacate{Own: own, After: catalog.EpochOf(newest)})
-	}
+	f.term.Vacate(newest)
 	return true
 }
 
@@ -83,6 +79,3 @@ func (f *Fleet) JudgeBehind() bool {
 	f.behind = f.BehindNodes()
 	return f.behind
 }
-
-// FinishVacate takes in the end of a try at making way.
-func (f *Fleet) FinishVacate() { f.vacating = false }

@@ -196,7 +196,7 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 		return
 	}
 	// Absent nodes may keep the only records of an earlier epoch's last checkpoints.
-	inherited := rs.cat.JobHasSaved() && catalog.EpochOf(chosen.GetRecord().GetId()) < rs.cat.Epoch()
+	inherited := rs.cat.JobHasSaved() && rs.cat.Inherited(chosen.GetRecord().GetId())
 	began := rs.runs.Active()
 	if run.Origin != run.Number {
 		began = rs.term.RunBegun()

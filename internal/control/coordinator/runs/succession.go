@@ -12,7 +12,6 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/format/arrays"
 	"halyard.example/kedge/internal/format/pb"
@@ -90,7 +89,7 @@ func (ru *Runs) judge(s *Sighting) bool {
 		if (vacant || !s.opened.Before(ru.opened)) && !rankenv.LaunchedBefore(s.id, ru.cat.Run.GetId()) {
 			return true
 		}
-	} else if catalog.EpochOf(s.number) < ru.cat.Epoch() && ru.cat.Run == nil && ru.cat.Next.Run <= s.number && !ru.fencedAbove(s.number) {
+	} else if ru.cat.IDs().InheritedRun(s.number) && ru.cat.Run == nil && ru.cat.Next.Run <= s.number && !ru.fencedAbove(s.number) {
 		// The run outlived its epoch. Any run that replaced it there is known to the
 		// store or to most nodes, so it goes on once half of them vouch for it.
 		if 2*ru.fleet.CountOf(ru.cat.Electorate, func(n *fleet.Node) bool { return n.Live() && n.Up().Fence == s.number }) >= len(ru.cat.Electorate) {
@@ -108,7 +107,7 @@ func (ru *Runs) judge(s *Sighting) bool {
 
 func (ru *Runs) fencedAbove(number uint64) bool {
 	for _, n := range ru.fleet.Live() {
-		if n.Up().Fence > number && catalog.EpochOf(n.Up().Fence) < ru.cat.Epoch() {
+		if n.Up().Fence > number && ru.cat.IDs().InheritedRun(n.Up().Fence) {
 			return true
 		}
 	}

@@ -21,3 +21,14 @@ func (tm *Term) EndStoreRest() { tm.storeFailed = time.Time{} }
 
 // StoreUsable is false for a moment after a job has failed.
 func (tm *Term) StoreUsable() bool { return tm.Since(tm.storeFailed) >= timing.StoreRetry }
+
+// Vacate tries to end the epoch, for one whose IDs are above the given one.
+func (tm *Term) Vacate(aboveID uint64) {
+	if !tm.vacating && tm.StoreUsable() {
+		tm.vacating = true
+		tm.AskStore(&storejob.Vacate{Own: tm.cat.Epoch(), AboveID: aboveID})
+	}
+}
+
+// FinishVacate takes in the end of a try.
+func (tm *Term) FinishVacate() { tm.vacating = false }

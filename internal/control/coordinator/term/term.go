@@ -42,6 +42,8 @@ type Term struct {
 
 	storeError  string
 	storeFailed time.Time
+
+	vacating bool
 }
 
 // Config returns what the term was started with.
