@@ -181,6 +181,8 @@ func (c editor) upkeep(change *pb.Upkeep) {
 		c.cat().Find(op.Thin).Health.Thinned = true
 	case *pb.Upkeep_Unthin:
 		c.cat().Find(op.Unthin).Health.Thinned = false
+	case *pb.Upkeep_GiveUp:
+		c.giveUp(op.GiveUp)
 	case *pb.Upkeep_Waive:
 		c.closeMissed(func(m *pb.MissedPin) bool { return hasMiss(op.Waive, m) })
 	}

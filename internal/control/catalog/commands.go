@@ -79,7 +79,13 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 	case command.Verb == pb.Command_UNPIN && command.Note != "" && !c.Policy().heldOnlyFor(command.Id, command.Note):
 		change.Entries = append(change.Entries, Mark())
 	case command.Verb == pb.Command_UNPIN && (err == nil || c.Pinned(command.Id) || slices.Contains(c.Next.Unpinned, command.Id)):
-		change.add(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: command.Id}}, &pb.Event{Kind: "unpin", Id: command.Id})
+		event := &pb.Event{Kind: "unpin", Id: command.Id}
+		// Only a leader knows what is in reach, and only one who unpins what is not can mean to do without it.
+		if reach.Leads && k != nil && !k.InStore() && !reach.Whole(k) {
+			event.Detail = "it is out of reach, and is given up"
+			change.Entries = append(change.Entries, Upkeep(&pb.Upkeep{Op: &pb.Upkeep_GiveUp{GiveUp: command.Id}}))
+		}
+		change.add(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: command.Id}}, event)
 	case err != nil:
 		return nil, err
 	case command.Verb == pb.Command_ROLLBACK:

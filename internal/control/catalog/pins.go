@@ -65,7 +65,15 @@ func (c editor) pin(id uint64) {
 	if !c.cat().Pinned(id) {
 		c.Next.Pins = append(c.Next.Pins, id)
 	}
+	c.Next.GivenUp = slices.DeleteFunc(c.Next.GivenUp, func(other uint64) bool { return other == id })
 	c.NextChanged = true
+}
+
+// giveUp forgets the oldest of too many, for which the operator is then asked again.
+func (c editor) giveUp(id uint64) {
+	if !slices.Contains(c.Next.GivenUp, id) {
+		c.Next.GivenUp, c.NextChanged = last(append(c.Next.GivenUp, id), keptUnpinned), true
+	}
 }
 
 func (c editor) unpin(id uint64) {

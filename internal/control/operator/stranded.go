@@ -20,5 +20,5 @@ func Stranded(status *pb.Status, last uint64) error {
 		return nil
 	}
 	return errcode.New(errcode.Unreachable, "the store lacks these checkpoints of its rule, since no whole copy was in reach: %s; "+
-		"try again with agents on the nodes that saved them, or give each up with `kedge unpin ID`", strings.Join(names, ", "))
+		"try again with agents on the nodes that saved them, or give each up with `kedge unpin ID` while agents are running", strings.Join(names, ", "))
 }

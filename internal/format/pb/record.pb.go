@@ -1792,6 +1792,7 @@ type Ledger struct {
 	ShortRoster      bool                   `protobuf:"varint,64,opt,name=short_roster,json=shortRoster,proto3" json:"short_roster,omitempty"`             // in its allocation it has never had as many nodes as --nodes, so the rest may have come while the log could not be written
 	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                                   // durable and not pinned at the last rollback; they stay until the job has saved again
 	Repin            []uint64               `protobuf:"varint,72,rep,packed,name=repin,proto3" json:"repin,omitempty"`                                     // those of unpinned that a later rollback was to pin, or that a lost entry may have pinned again; absent up to release 0.5.0
+	GivenUp          []uint64               `protobuf:"varint,210,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`                 // unpinned while out of reach, so that no drain fails for want of them; absent up to release 0.6.0
 	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`        // the highest ID that unpinned has had to forget
 	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                           // the last few that this log has had, oldest first; an empty one says that it had none before those
 	Recovered        *Gap                   `protobuf:"bytes,180,opt,name=recovered,proto3" json:"recovered,omitempty"`                                    // `kedge recover` has run, and a lost part of the log may have pinned any checkpoint in this range
@@ -2105,6 +2106,13 @@ func (x *Ledger) GetSpared() []uint64 {
 func (x *Ledger) GetRepin() []uint64 {
 	if x != nil {
 		return x.Repin
+	}
+	return nil
+}
+
+func (x *Ledger) GetGivenUp() []uint64 {
+	if x != nil {
+		return x.GivenUp
 	}
 	return nil
 }
@@ -2513,7 +2521,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xbc\f\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xd8\f\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2564,7 +2572,8 @@ const file_record_proto_rawDesc = "" +
 	"\x0eroster_doubted\x18C \x01(\x04R\rrosterDoubted\x12!\n" +
 	"\fshort_roster\x18@ \x01(\bR\vshortRoster\x12\x16\n" +
 	"\x06spared\x18A \x03(\x04R\x06spared\x12\x14\n" +
-	"\x05repin\x18H \x03(\x04R\x05repin\x12$\n" +
+	"\x05repin\x18H \x03(\x04R\x05repin\x12\x1a\n" +
+	"\bgiven_up\x18\xd2\x01 \x03(\x04R\agivenUp\x12$\n" +
 	"\x0eunpinned_up_to\x18> \x01(\x04R\funpinnedUpTo\x12$\n" +
 	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12)\n" +
 	"\trecovered\x18\xb4\x01 \x01(\v2\n" +

@@ -41,6 +41,7 @@ type Upkeep struct {
 	//	*Upkeep_GiveUpUnfinished
 	//	*Upkeep_Thin
 	//	*Upkeep_Unthin
+	//	*Upkeep_GiveUp
 	//	*Upkeep_Named_
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -210,6 +211,15 @@ func (x *Upkeep) GetUnthin() uint64 {
 	return 0
 }
 
+func (x *Upkeep) GetGiveUp() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_GiveUp); ok {
+			return x.GiveUp
+		}
+	}
+	return 0
+}
+
 func (x *Upkeep) GetNamed() *Upkeep_Named {
 	if x != nil {
 		if x, ok := x.Op.(*Upkeep_Named_); ok {
@@ -279,6 +289,10 @@ type Upkeep_Unthin struct {
 	Unthin uint64 `protobuf:"varint,91,opt,name=unthin,proto3,oneof"`
 }
 
+type Upkeep_GiveUp struct {
+	GiveUp uint64 `protobuf:"varint,210,opt,name=give_up,json=giveUp,proto3,oneof"` // see Ledger.given_up
+}
+
 type Upkeep_Named_ struct {
 	Named *Upkeep_Named `protobuf:"bytes,80,opt,name=named,proto3,oneof"` // a record of an earlier release gains its versions
 }
@@ -310,6 +324,8 @@ func (*Upkeep_GiveUpUnfinished) isUpkeep_Op() {}
 func (*Upkeep_Thin) isUpkeep_Op() {}
 
 func (*Upkeep_Unthin) isUpkeep_Op() {}
+
+func (*Upkeep_GiveUp) isUpkeep_Op() {}
 
 func (*Upkeep_Named_) isUpkeep_Op() {}
 
@@ -637,7 +653,7 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xe9\a\n" +
+	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\x85\b\n" +
 	"\x06Upkeep\x12(\n" +
 	"\x04lose\x18\x01 \x01(\v2\x12.kedge.Upkeep.LoseH\x00R\x04lose\x12%\n" +
 	"\x05found\x18\x02 \x01(\v2\r.kedge.RecordH\x00R\x05found\x12+\n" +
@@ -653,7 +669,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\tpatrolled\x18\x14 \x01(\v2\r.kedge.PatrolH\x00R\tpatrolled\x12.\n" +
 	"\x12give_up_unfinished\x18\v \x01(\bH\x00R\x10giveUpUnfinished\x12\x14\n" +
 	"\x04thin\x18Z \x01(\x04H\x00R\x04thin\x12\x18\n" +
-	"\x06unthin\x18[ \x01(\x04H\x00R\x06unthin\x12+\n" +
+	"\x06unthin\x18[ \x01(\x04H\x00R\x06unthin\x12\x1a\n" +
+	"\agive_up\x18\xd2\x01 \x01(\x04H\x00R\x06giveUp\x12+\n" +
 	"\x05named\x18P \x01(\v2\x13.kedge.Upkeep.NamedH\x00R\x05named\x1a.\n" +
 	"\x04Lose\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -745,6 +762,7 @@ func file_upkeep_proto_init() {
 		(*Upkeep_GiveUpUnfinished)(nil),
 		(*Upkeep_Thin)(nil),
 		(*Upkeep_Unthin)(nil),
+		(*Upkeep_GiveUp)(nil),
 		(*Upkeep_Named_)(nil),
 	}
 	type x struct{}

@@ -80,6 +80,7 @@ plant fork-never-decided control/catalog/fork.go 's/return latest >= c.partedAt/
 plant backup-believes-nodes control/catalog/foreign.go 's/return record.Foreign || unlisted(c.Next, record) ||/return/'
 plant backup-repeats-ids control/epoch/claim.go 's/, epochAt(how.now))/)/'
 plant epoch-outlives-its-ids control/catalog/ids.go 's/if c.left() > 0 {/if true {/' TestAnEpochEndsWhenItsIDsDo
+plant unpin-gives-up-the-rule control/catalog/commands.go 's/ && !k.InStore() && !reach.Whole(k) {/ {/' TestOnlyAnUnpinOfWhatIsOutOfReachGivesItUp
 plant restart-taken-for-backup control/epoch/claim.go 's/EndEpoch(claim, number-1)/EndEpoch(claim, number-2)/'
 plant members-unwitnessed control/coordinator/confirm/confirm.go 's/needed.members = w.rosters.unlogged(w.cat)/needed.members = nil/'
 plant members-unheard-of control/coordinator/fleet/roster.go 's/if !witness.joining {/if true {/' TestANodeThatOnlyANoticeNamesJoinsTheRoster

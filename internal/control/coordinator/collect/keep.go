@@ -81,7 +81,7 @@ func (co *Collector) Explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
 	if len(info.KeptFor) == 0 {
 		info.KeptFor = []string{"until the nodes have reported"}
 	}
-	givenUp := !co.copies.Whole(k) && slices.Contains(co.cat.Next.Unpinned, k.Record.Id)
+	givenUp := !co.copies.Whole(k) && slices.Contains(co.cat.Next.GivenUp, k.Record.Id)
 	info.Owed = !k.Durable() && co.kept.Owes(k.Record.Id) && !givenUp
 }
 
