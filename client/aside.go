@@ -6,11 +6,28 @@ import "C"
 // These functions serve `kedge run`, and may change in any release. c/aside.h describes them.
 
 // SetOutputAside frees an output's name for a program that is starting.
-func SetOutputAside(name string, asCopy bool) error {
+func SetOutputAside(name string) error {
 	var s cStrings
 	defer s.free()
 	var text [C.KEDGE_ERROR_BYTES]C.char
-	return errorOf(C.kdg_set_aside(s.add(name), C.bool(asCopy), &text[0]), &text[0])
+	return errorOf(C.kdg_set_aside(s.add(name), &text[0]), &text[0])
+}
+
+// BeginGivenOutput is SetOutputAside for a file of --output. It reports whether it has put a copy of the saved rows at the name.
+func BeginGivenOutput(name string, resumed bool) (bool, error) {
+	var s cStrings
+	defer s.free()
+	var text [C.KEDGE_ERROR_BYTES]C.char
+	var seeded C.bool
+	err := errorOf(C.kdg_begin_given(s.add(name), C.bool(resumed), &seeded, &text[0]), &text[0])
+	return bool(seeded), err
+}
+
+// HasUnusedSeed reports whether that copy is still there, and no restore has followed.
+func HasUnusedSeed(name string) bool {
+	var s cStrings
+	defer s.free()
+	return bool(C.kdg_has_unused_seed(s.add(name)))
 }
 
 // PutOutputInPlace leaves an output at its name, once the given run has ended.

@@ -5,7 +5,7 @@ Models went through these.
 | Lead | Run on the real programs | Outcome |
 |---|---|---|
 | A C program flushes a zlib stream before each checkpoint. | Yes | The checkpoint is refused, for both kinds of output. |
-| A header that goes by the file's size comes again. | Yes | [Fixed](priming-a-launchs-file.md) for text. A binary one [is open](bugs/binary-header-comes-twice.md). |
+| A header that goes by the file's size comes again. | Yes | [Fixed](seeding-a-launchs-file.md). |
 | A file of `--output` that is opened with `"r+"` gets its header twice. | Yes | Shown and [fixed](bugs/updated-file-repeats-header.md). |
 | After a rollback and a move of the store, finished outputs keep their abandoned rows. | Yes | Shown, and [fixed](bugs/renamed-store-keeps-abandoned-rows.md) within a file system. A move to another [is open](bugs/carried-store-keeps-abandoned-rows.md). |
 | Under `--output`, `utf-8-sig` adds a byte order mark at each launch. | Yes | It does if the file is opened before the restore, which is a form of [an open bug](bugs/header-decided-at-start-comes-twice.md). |

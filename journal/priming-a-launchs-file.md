@@ -1,9 +1,11 @@
 # Priming a launch's file of --output
 
+This describes release 0.6.0. [A seed](seeding-a-launchs-file.md) has since taken the primer's place.
+
 Many programs write a header whenever their table is missing or empty. Each launch's file of `--output` began empty, so the header came again at each resume, with status 0. Four scripts showed that, in Python, C and Fortran.
 
 ## The rule
-After a restore's verdict, a launch's file that is missing or empty gets a *primer*: the output's first line, with a space added at its end. It counts as written before the restore, so it never joins the output. `client/c/outputs/primer.c` has all of it.
+After a restore's verdict, a launch's file that is missing or empty gets a *primer*: the output's first line, with a space added at its end. It counts as written before the restore, so it never joins the output. `primer.c` had all of it.
 
 The space is what [the first fix](bugs/header-for-empty-file-comes-twice.md) lacked. That one gave the file all the saved rows, and could not tell them from equal rows that a program wrote after emptying the file. A file that begins with the primer has it from Kedge, even if the program has copied it. One that does not was begun anew, and all its bytes are rows. That needs no help from the file system, and holds after the rank has exited.
 

@@ -46,8 +46,9 @@ enum { KEDGE_COMPRESSED_FILE = -2 };
 #define KEDGE_UNFORMATTED_FILE (INT64_C(1) << 61)
 #define KEDGE_DIRECT_FILE (INT64_C(1) << 60)
 void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const char *name, int fd));
-/* For a binding whose files do not notice what is written under them, after each load. write_line is to add a line to such an output, and flush it. */
-void kedge_prime_outputs(kedge_t *k, void (*write_line)(const char *path, const char *name, const char *line));
+/* For a binding whose files do not notice what is written under them, after each load. move is to put such a file at its end, which comes after
+ * so many bytes, and returns whether it had to. */
+void kedge_move_units(kedge_t *k, int (*move)(const char *path, const char *name, int64_t bytes, char last));
 /* For a library that restores before its program reads anything. What that has written so far to a file of --output comes before the restore.
  * Only the first call after a restore counts. */
 int kedge_restart_outputs(kedge_t *k);

@@ -155,9 +155,61 @@ contains
     integer, intent(out) :: ierr
     call c_flush_outputs(k%core, c_funloc(flush_unit))
     kedge_loading = c_loading(k%core, info, ierr) /= 0
-    call c_prime_outputs(k%core, c_funloc(prime_unit))
+    call c_move_units(k%core, c_funloc(move_unit))
     call c_fit_stack(k%core, logical(kedge_loading, c_bool))
   end function
+
+  ! A unit keeps its own position and length, and so does not notice that a restore has changed its file.
+  integer(c_int) function move_unit(path, name, bytes, last) bind(c, name='') result(moved)
+    type(c_ptr), value :: path, name
+    integer(c_int64_t), value :: bytes
+    character(kind=c_char), value :: last
+    integer :: unit, failure
+    integer(c_int64_t) :: known, next
+    character(16) :: access, form, position
+    moved = 0
+    unit = unit_of(path, name)
+    if (unit == -1) return
+    inquire (unit, size=known, access=access, form=form, position=position)
+    next = merge(bytes + 1, 0_c_int64_t, position == 'APPEND')
+    if (access == 'STREAM') inquire (unit, pos=next)
+    if (known == bytes .and. next == bytes + 1) return
+    moved = 1
+    if (access /= 'STREAM') then
+      call move_sequential_unit(unit, from_c_pointer(path), bytes)
+    else if (form == 'FORMATTED' .and. last == new_line('a')) then
+      write (unit, '(a)', pos=bytes, iostat=failure) ''
+    else if (form == 'FORMATTED') then
+      write (unit, '(a)', pos=bytes, advance='no', iostat=failure) last
+    else
+      write (unit, pos=bytes + 1, iostat=failure)
+      endfile (unit, iostat=failure)
+    end if
+    flush (unit, iostat=failure)
+  end function
+
+  ! Standard Fortran has no way to do this. The core measures the file afterwards.
+  subroutine move_sequential_unit(unit, path, bytes)
+    integer, intent(in) :: unit
+    character(*), intent(in) :: path
+    integer(c_int64_t), intent(in) :: bytes
+    integer :: failure
+#ifdef __GFORTRAN__
+    if (len(path) > 0) call fseek(unit, bytes, 0, failure)
+    endfile (unit, iostat=failure)
+    backspace (unit, iostat=failure)
+#else
+    ! flang opens the file anew if its name is spelt in another way. The program may have left the directory of the old name.
+    character(path_max) :: name
+    character(16) :: action, order
+    integer(c_int64_t) :: found
+    inquire (unit, name=name, action=action, convert=order)
+    inquire (file='./'//trim(name), size=found)
+    if (found /= bytes) name = path
+    open (unit, file='/.'//path, status='old', position='append', action=action, convert=order, iostat=failure)
+    open (unit, file=trim(name), status='old', position='append', action=action, convert=order, iostat=failure)
+#endif
+  end subroutine
 
   pure logical function kedge_is_loading(k)
     type(kedge_t), intent(in) :: k

@@ -117,6 +117,17 @@ func (r *runner) putOutputsInPlace(ctx context.Context, run string, finished, sa
 	return r.awaitOutputs(ctx, len(r.signalsSoFar()), r.site.outputs.DeleteSpares)
 }
 
+// adviseOnSeeds is for a program that insists on a new file. It may stop with any status, even before it has opened Kedge.
+func (r *runner) adviseOnSeeds(h supervisor.History, result Result) {
+	closed := result.Outcome == Finished && h.Run != nil && !h.Unfinished
+	if closed || result.Outcome == Stopped || facts.Progressed(h.Before, h.Last) {
+		return
+	}
+	if advice := r.site.outputs.AdviceOnSeeds(); advice != "" {
+		r.emit(Event{Kind: "output", Text: advice})
+	}
+}
+
 // awaitOutputs gives a move as long as a node would get, or until there are more signals than so many.
 func (r *runner) awaitOutputs(ctx context.Context, signals int, move func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, r.NodeWait+waits.QuietWait)

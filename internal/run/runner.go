@@ -137,7 +137,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			r.failedRun = s.History().RunID
 		}
 		if job != nil {
-			o.Lesson.Learnt, o.Lesson.Refused = r.site.outputs.Lesson(s.History().Launches, o.Exit != nil)
+			o.Relaunch = r.site.outputs.Relaunch(s.History().Launches, o.Exit != nil)
 		}
 		select {
 		case o.RolledBack = <-rolledBack:

@@ -6,7 +6,7 @@ Script: `test/privileged/outputs/binary-header-comes-twice.sh`. The model that f
 
 **Cause.** Only a line of text that does not begin with a number is given as [a primer](../priming-a-launchs-file.md).
 
-**Still open.** These were weighed.
+**Left open in 0.6.0.** These were weighed.
 
 | Way | Why not |
 |---|---|
@@ -18,4 +18,4 @@ Script: `test/privileged/outputs/binary-header-comes-twice.sh`. The model that f
 
 **Two models that look alike.** One writes 360 if its file is empty. The other writes it as a record before each odd step. Each ran to step 2, and then to 4, under `strace`. Their 34 calls on the output were the same, and so were the sizes of their messages to the agent. Both left `360 1 2 360 3 4`, which is wrong for the first and right for the second. Only a file that is not empty would part them, and the table says what that costs.
 
-Such a model can write its header when the restore finds no checkpoint, or use `kedge_output_path`. So can one that looks for the file before its restore, and writes the header after it.
+**Fix.** [A resumed launch finds its saved rows](../seeding-a-launchs-file.md) before it starts, so Kedge no longer needs to know a header. The script failed before that, and is unchanged.

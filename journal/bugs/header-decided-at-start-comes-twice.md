@@ -8,6 +8,6 @@ Script: `test/e2e/outputs/header-decided-at-start-comes-twice.sh`. A model found
 
 **Built, and undone.** A header that followed the primer at once was left out, and the script passed. But a second model, which writes that line above each pair of rows, then lost its second one, with status 0. Both models write the same bytes, so to refuse the first would stop the second too.
 
-**Not built.** Only a file that is primed before the launch would part them. That stops each program that begins with `status='new'`, before it has opened Kedge, so no rank could tell why. To do so only after a launch has repeated the line would cost each job that writes a title at every start the work of one launch.
+**Not built for 0.6.0.** Only a file that is primed before the launch would part them. That stops each program that begins with `status='new'`, before it has opened Kedge, so no rank could tell why. To do so only after a launch has repeated the line would cost each job that writes a title at every start the work of one launch.
 
-**Open.** The manual says to write such a header before the restore, or only on the first run.
+**Fix.** [A resumed launch finds its saved rows](../seeding-a-launchs-file.md) before it starts, so Kedge no longer needs to know a header. The script failed before that, and is unchanged.

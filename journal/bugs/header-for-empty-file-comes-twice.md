@@ -20,3 +20,5 @@ The last three could be mended. The first cannot by the file alone, since a mode
 **Test.** `test/privileged/outputs/header-for-empty-file-comes-twice.sh` failed before the fix. The scripts of the four regressions still pass. Their tables have no header, so `test/privileged/outputs/primer-costs-no-row.sh` and `test/privileged/outputs/opener-of-primed-file.sh` try such habits with one.
 
 **Elsewhere.** The file of `kedge_output_path` and a watched output have the saved rows themselves. [A binary header](binary-header-comes-twice.md) still comes again.
+
+**Since 0.6.0.** [A seed](../seeding-a-launchs-file.md) has replaced the primer.

@@ -19,3 +19,5 @@ Script: `test/privileged/outputs/new-file-with-title-never-resumes.sh`.
 **Cost** (reasoned). A restore reads an output with a header once more. A model that needs a new file and writes a title to each loses three launches, once. That used up the default `--max-failures`, which [has been fixed](new-titled-file-stops-job.md). To accept the title after the first failure would give a second header to any model that exits with an error before its first row. `NAME.kedge-bare` spares those launches.
 
 **Test.** `new-file-with-title-never-resumes.sh`, which failed before the fix.
+
+**Since 0.6.0.** [A seed](../seeding-a-launchs-file.md) has replaced the primer, and Kedge no longer guesses that a failure came from it. The job prints the command that makes `NAME.kedge-bare`. The script runs that command as printed, and then asks for the same rows as before.

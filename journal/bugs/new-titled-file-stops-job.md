@@ -11,3 +11,5 @@ A model noted it as the cost of [a fix](new-file-with-title-never-resumes.md). I
 **Cost** (reasoned). The three launches remain, each up to its first save at most. A model that fails for another reason before its first row gets a launch more than `--max-failures`.
 
 **Test.** `test/privileged/outputs/new-titled-file-stops-job.sh`, which failed before the fix.
+
+**Since 0.6.0.** [A seed](../seeding-a-launchs-file.md) has replaced the primer, and Kedge no longer guesses that a failure came from it. The job prints the command that makes `NAME.kedge-bare`. The script runs that command as printed, and then asks for the same rows as before.

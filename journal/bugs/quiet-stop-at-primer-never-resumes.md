@@ -9,3 +9,5 @@ Script: `test/privileged/outputs/quiet-stop-at-primer-never-resumes.sh`. A model
 **Test.** The script, which failed before the fix.
 
 **Cost.** `kedge run` makes no further launch after such an exit, so the job stops once with 70, and goes on when it is run again. One that closes Kedge before it stops still needs `NAME.kedge-bare`.
+
+**Since 0.6.0.** [A seed](../seeding-a-launchs-file.md) has replaced the primer, and Kedge no longer guesses that a failure came from it. The job prints the command that makes `NAME.kedge-bare`. The script runs that command as printed, and then asks for the same rows as before.

@@ -6,4 +6,4 @@ Script: `test/e2e/outputs/rowless-header-comes-twice.sh`. A model found it on th
 
 **Cause,** by reading. `is_only_above_numbers` in primer.c needs a row of numbers under the header.
 
-**Open.** No fix has been tried.
+**Fix.** [A resumed launch finds its saved rows](../seeding-a-launchs-file.md) before it starts, so Kedge no longer needs to know a header. The script failed before that, and is unchanged.

@@ -19,3 +19,5 @@ Script: `test/privileged/outputs/trimmed-seed-stops-saves.sh`.
 **Test.** The script, which failed before that.
 
 **Cost.** A header that goes by the file's size came again at each launch, until the file got [a primer](../priming-a-launchs-file.md).
+
+**Since 0.6.0.** The launch's file [has the saved rows again](../seeding-a-launchs-file.md). A program that rewrites them is seen to do so, and is relaunched once without them. The script is unchanged.

@@ -128,6 +128,37 @@ func TestFortranStateThatMovesResumesExactly(t *testing.T) {
 	})
 }
 
+// The second launch's files begin with one row more than the checkpoint has, and the program empties some.
+func TestUnitsThatAreOpenAtTheLoadGoOnFromTheSavedRows(t *testing.T) {
+	eachCompiler(t, func(t *testing.T, c compiler) {
+		program := c.build(t, testdata("units.f90"))
+		files := strings.Fields("direct unended unit111 unit112 unit113 unit121 unit122 unit123 unit211 unit212 unit213 unit221 unit222 unit223")
+		job := func(outputs []string, steps ...string) (dir string) {
+			dir = t.TempDir()
+			args := []string{"run", "--dir", localtest.Up(t, local.Config{Nodes: 2}).Dir(), "--ranks", "1"}
+			for _, name := range outputs {
+				args = append(args, "--output", name)
+			}
+			for _, last := range steps {
+				cmd := testenv.Command(t, testenv.Kedge(t), append(args, "--", program, last)...)
+				cmd.Dir = dir
+				out, err := cmd.CombinedOutput()
+				require.NoError(t, err, string(out))
+				require.NotContains(t, string(out), "launch 2")
+			}
+			return dir
+		}
+		unbroken, resumed := job(nil, "4"), job(files, "2", "4")
+		for _, name := range files {
+			want, err := os.ReadFile(filepath.Join(unbroken, name))
+			require.NoError(t, err)
+			got, err := os.ReadFile(filepath.Join(resumed, name))
+			require.NoError(t, err)
+			require.Equal(t, want, got, name)
+		}
+	})
+}
+
 func TestFixedFormWithCommonBlocksChangesItsRanks(t *testing.T) {
 	eachCompiler(t, func(t *testing.T, c compiler) {
 		program, dir := c.build(t, "-O2", testdata("common.f")), t.TempDir()

@@ -14,6 +14,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/adapt/outputs"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/local/localtest"
 )
@@ -48,6 +49,7 @@ func (j *meddledJob) keeper() *outputs.Guard {
 	}
 	k, err := outputs.New(j.roll, given)
 	require.NoError(j.t, err)
+	k.Observe("", &pb.Status{Outputs: j.saved != ""})
 	return k
 }
 

@@ -30,6 +30,7 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   kdg_close(&fd);
   if (!code && m.arg[3]) code = ask_for_arrays(k);
   int unclaimed = code == KEDGE_NONE ? kdg_claim_outputs(k) : KEDGE_OK; /* the program begins them anew */
+  if (code == KEDGE_NONE && !unclaimed) unclaimed = kdg_check_seeds(k);
   if (unclaimed) return unclaimed;
   if (code) return code;
   kdg_set_probed(k, true), k->progress->saved_after = kdg_tally(k).calls;

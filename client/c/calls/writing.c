@@ -14,8 +14,8 @@ void kedge_flush_outputs(kedge_t *k, int64_t (*flush)(const char *path, const ch
   if (k && !k->forked && !k->broken && !kdg_is_saving(k)) kdg_flush_by_binding(k, flush);
 }
 
-void kedge_prime_outputs(kedge_t *k, void (*write_line)(const char *path, const char *name, const char *line)) {
-  if (k && !k->forked && !k->broken) kdg_prime_units(k, write_line);
+void kedge_move_units(kedge_t *k, int (*move)(const char *path, const char *name, int64_t bytes, char last)) {
+  if (k && !k->forked && !k->broken) kdg_move_units(k, move);
 }
 
 int kedge_restart_outputs(kedge_t *k) {

@@ -9,10 +9,12 @@
 #pragma GCC visibility push(hidden)
 /* The latest of struct claims, or 0 if the name leads to no directory. *foreign says that all its stamps are another store's. */
 uint64_t kdg_output_epoch(const char *name, uint64_t store, bool *foreign);
-/* Frees the name, so that a program which empties that file as it starts cannot empty the saved rows.
- * as_copy is for a name that the program is known to open. */
-int kdg_set_aside(const char *name, bool as_copy, char text[KEDGE_ERROR_BYTES]);
-/* Undoes that, if no run has. If the output is this run's, its file is renamed into place. */
+/* Frees the name, so that a program which empties that file as it starts cannot empty the saved rows. */
+int kdg_set_aside(const char *name, char text[KEDGE_ERROR_BYTES]);
+/* The same for a file of --output, which the program is known to open. If the job has been saved, the name gets a copy of the rows: see seed.c. */
+int kdg_begin_given(const char *name, bool resumed, bool *seeded, char text[KEDGE_ERROR_BYTES]);
+bool kdg_has_unused_seed(const char *name);
+/* Undoes either, if no run has. If the output is this run's, its file is renamed into place. */
 int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]);
 /* Undoes it while the job runs, and so only if the name is still free. It gives KEDGE_NONE if nothing is aside. */
 int kdg_put_back_unused(const char *name, char text[KEDGE_ERROR_BYTES]);

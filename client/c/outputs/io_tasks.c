@@ -83,13 +83,13 @@ static void restart_task(void *survey) {
 
 int kdg_restart_run_files(struct survey *s) { return run_task(s, restart_task, NEVER); }
 
-static void prime_task(void *survey) {
+static void match_task(void *survey) {
   struct survey *s = survey;
   FOR_ITEMS(item, &s->files)
-    if (!s->code) s->code = kdg_prime_feed(followed(item)->run_file, s->error);
+    if (!s->code) s->code = kdg_match_feed(followed(item)->run_file, s->error);
 }
 
-int kdg_prime_run_files(struct survey *s) { return run_task(s, prime_task, NEVER); }
+int kdg_match_run_files(struct survey *s) { return run_task(s, match_task, NEVER); }
 
 static void unfill_task(void *survey) {
   const struct survey *s = survey;
@@ -109,6 +109,7 @@ static void leave_task(void *survey) {
     struct run_file *b = (struct run_file *)item->text;
     b->open = false;
     if (b->fed && b->t.settled && !kdg_feed_ends(b, 0, why)) kdg_feed_rest(b);
+    kdg_drop_sign(&b->feed);
     if (kdg_leave_run_file(b, s->error)) s->code = KEDGE_ESYSTEM;
   }
   kdg_delete_spent_spares(s);

@@ -95,7 +95,8 @@ static bool prints_plainly(int fd) {
   return ends_held(find_starter(), &channel) || (kdg_env("KEDGE_PLAIN_LAUNCHER") && leads_to_launcher(&channel));
 }
 
-const char *kdg_name_word(const char *name, const char *kind, char link[RUN_FILE_PATH_BYTES]) {
+/* Names a link by which a rank tells `kedge run` something. */
+static const char *name_word(const char *name, const char *kind, char link[RUN_FILE_PATH_BYTES]) {
   snprintf(link, RUN_FILE_PATH_BYTES, "%.*s/.kedge-%s-%016" PRIx64, (int)(strrchr(name, '/') - name), name, kind, kdg_hash(0, name));
   return link;
 }
@@ -103,7 +104,15 @@ const char *kdg_name_word(const char *name, const char *kind, char link[RUN_FILE
 /* The link tells `kedge run` to make no further launch. */
 void kdg_leave_refusal(const char *name, const char *why) {
   char link[RUN_FILE_PATH_BYTES];
-  if (!symlink(why, kdg_name_word(name, "refused", link))) kdg_sync_directory(link);
+  if (!symlink(why, name_word(name, "refused", link))) kdg_sync_directory(link);
+}
+
+/* The link tells `kedge run` to end this launch, and to count no crash. It looks beside the job's first output alone. */
+void kdg_ask_for_relaunch(const char *why) {
+  char first[RUN_FILE_PATH_BYTES], link[RUN_FILE_PATH_BYTES], text[KEDGE_ERROR_BYTES + 16];
+  if (!kdg_first_given(first) || !kdg_env("KEDGE_LAUNCH")) return;
+  snprintf(text, sizeof text, "%d %.1000s", atoi(kdg_env("KEDGE_LAUNCH")), why);
+  if (!symlink(text, name_word(first, "relaunch", link))) kdg_sync_directory(link);
 }
 
 int kdg_check_printing(kedge_t *k) {

@@ -445,13 +445,21 @@ int kdg_keep_rest(const char *name, int fd, int64_t offset, unsigned how, char t
   return named ? KEDGE_OK : kdg_output_error(text, "cut back", name);
 }
 
-bool kdg_are_equal(int a, int64_t a_at, int b, int64_t b_at, int64_t bytes) {
+static int64_t count_equal(int a, int64_t a_at, int b, int64_t b_at, int64_t bytes) {
   char x[SAMPLE_BYTES], y[SAMPLE_BYTES];
-  for (ssize_t done = 0, got; done < bytes; done += got)
-    if ((got = pread(a, x, kdg_min((uint64_t)(bytes - done), sizeof x), a_at + done)) <= 0 || pread(b, y, (size_t)got, b_at + done) != got || memcmp(x, y, (size_t)got))
-      return false;
-  return true;
+  int64_t done = 0;
+  for (ssize_t got; done < bytes; done += got) {
+    if ((got = pread(a, x, kdg_min((uint64_t)(bytes - done), sizeof x), a_at + done)) <= 0 || (got = pread(b, y, (size_t)got, b_at + done)) <= 0) break;
+    if (!memcmp(x, y, (size_t)got)) continue;
+    for (size_t i = 0; x[i] == y[i]; i++) done++;
+    break;
+  }
+  return done;
 }
+
+bool kdg_are_equal(int a, int64_t a_at, int b, int64_t b_at, int64_t bytes) { return count_equal(a, a_at, b, b_at, bytes) >= bytes; }
+
+int64_t kdg_common_bytes(int a, int b, int64_t most) { return count_equal(a, 0, b, 0, most); }
 
 bool kdg_are_zeros(int fd, int64_t at, int64_t end) {
   static const char zeros[SUMMED_BLOCK];

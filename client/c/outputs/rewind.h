@@ -79,6 +79,7 @@ int kdg_keep_unless_begins(const char *name, int fd, int longer, unsigned how, c
 
 bool kdg_copy_bytes(int from, int64_t at, int64_t end, int to, int64_t to_at);
 bool kdg_are_equal(int a, int64_t a_at, int b, int64_t b_at, int64_t bytes);
+int64_t kdg_common_bytes(int a, int b, int64_t most); /* with which both files begin */
 bool kdg_are_zeros(int fd, int64_t at, int64_t end);
 __attribute__((format(printf, 3, 4))) int kdg_say(char *text, int code, const char *format, ...);
 int kdg_output_error(char *text, const char *action, const char *path);

@@ -109,11 +109,11 @@ static char *add_path(char **end, const char *path) {
 
 /* Kedge believes these, and puts rows in them. */
 static int check_neighbours(const struct run_file *b, char *text) {
-  static const char *const kinds[] = {NULL, "spare", "cuts", "old", "anew"};
+  static const char *const kinds[] = {NULL, NULL, "spare", "cuts", "old", "anew"};
   for (size_t i = 0; i < sizeof kinds / sizeof *kinds; i++) {
     char path[RUN_FILE_PATH_BYTES];
     struct stat info;
-    const char *neighbour = kinds[i] ? kdg_name_beside(b, kinds[i], path) : b->home;
+    const char *neighbour = kinds[i] ? kdg_name_beside(b, kinds[i], path) : i ? b->seed_note : b->home;
     if (lstat(neighbour, &info) || kdg_is_own(&info, b->place)) continue;
     kdg_say(text, KEDGE_EINVAL, "%s belongs to another user; have it removed, or give the output \"%s\" another name or directory", neighbour, b->name);
     return errno = EPERM, KEDGE_EINVAL;
@@ -123,13 +123,14 @@ static int check_neighbours(const struct run_file *b, char *text) {
 
 int kdg_new_run_file(const char *name, const char *run, int rank, struct run_file **run_file, char *text) {
   char place[RUN_FILE_PATH_BYTES], path[RUN_FILE_PATH_BYTES];
-  struct run_file *b = *run_file = find_place(name, rank != NO_RANK, place) ? calloc(1, sizeof *b + strlen(name) + 6 * strlen(place) + 192) : NULL;
+  struct run_file *b = *run_file = find_place(name, rank != NO_RANK, place) ? calloc(1, sizeof *b + strlen(name) + 7 * strlen(place) + 224) : NULL;
   if (!b) return kdg_output_error(text, "find or make the directory of", name);
-  b->rank = rank, b->feed.fd = b->closes = b->writers = b->shield = -1;
+  b->rank = rank, b->seed = NO_SEED, b->feed.fd = b->closes = b->writers = b->shield = -1;
   snprintf(b->run, sizeof b->run, "%016" PRIx64, kdg_hash(0, run));
   char *end = b->paths;
   b->name = add_path(&end, name), b->place = add_path(&end, place);
   b->aside = add_path(&end, name_hidden(place, ".kedge-aside", path));
+  b->seed_note = add_path(&end, name_hidden(place, ".kedge-seed", path));
   b->home = add_path(&end, name_hidden(place, ".kedge", path));
   b->file = add_path(&end, kdg_run_file(b, b->run, path));
   b->hidden = add_path(&end, kdg_run_entry(b, b->run, ".live", path));

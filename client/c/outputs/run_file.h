@@ -2,6 +2,7 @@
  *
  *   NAME                     a link to the current run's file; once the job has ended, that file itself
  *   .NAME.kedge-aside        the same, while `kedge run` keeps it from a program that is starting
+ *   .NAME.kedge-seed         see seed.c
  *   .NAME.kedge/RUN/NAME     the run's file. A later run removes its directory, so that the path leads nowhere.
  *   .NAME.kedge/RUN.ranks/   an entry for each rank that uses the file
  *   .NAME.kedge/RUN.keeper   names the rank that acts for them all, and shows that the leader has accepted the run
@@ -14,9 +15,9 @@
  *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
  *   NAME.kedge-sums, -marks  see events.c
  *   .kedge-refused-HASH      see relay.c
- *   .kedge-lesson-HASH       see header.c
+ *   .kedge-relaunch-HASH     see relay.c
  *   NAME.kedge-anew          the user's word that the output is to begin anew: see versions.c
- *   NAME.kedge-bare          see header.c
+ *   NAME.kedge-bare          see seed.c
  *   NAME.kedge-old/          see former.c
  */
 #ifndef KEDGE_RUN_FILE_H
@@ -25,7 +26,7 @@
 #include "outputs.h"
 #include "rewind.h"
 
-enum { RUN_DIGITS = 16, NO_RANK = -1, RUN_FILE_PATH_BYTES = PATH_MAX + 512 };
+enum { RUN_DIGITS = 16, NO_RANK = -1, NO_SEED = -1, RUN_FILE_PATH_BYTES = PATH_MAX + 512 };
 
 /* How long a file system's client may go on denying a name that its server has. */
 #define CACHE_PATIENCE (120 * SECOND)
@@ -46,9 +47,11 @@ struct feed {
   int64_t base, skipped; /* the run's file has at `base` what the program's has at `skipped` */
   int64_t taken;         /* how far the program's file has been copied */
   uint64_t skipped_sum;  /* of all the bytes before `skipped`; 0 in a note of release 0.5.0 */
-  int64_t primer;        /* how many of those are one: see header.c */
-  char *sign, sign_value;
+  void *sign;            /* see seed.c; NULL unless both files had rows at the restore */
+  uint64_t sign_value;
+  struct timespec modified; /* the program's file, at the restore */
   struct mark seen;      /* the program's file, when it was last measured */
+  bool rewritten;        /* it has been refused for that, which later rows could hide */
   bool running;          /* its note has been made */
   int fd;                /* of that file, while a copy is unfinished */
 };
@@ -83,7 +86,7 @@ struct stint {
 struct run_file {
   char *name;  /* absolute, as the program spelt it; the cuts go by it */
   char *place; /* where the user's own links lead */
-  char *aside, *home, *file, *hidden; /* the last is RUN.live */
+  char *aside, *seed_note, *home, *file, *hidden; /* the last is RUN.live */
   char run[RUN_DIGITS + 1];
   int rank;
   bool fed;          /* --output gives it */
@@ -115,6 +118,7 @@ struct run_file {
     int64_t common; /* how many bytes they share */
   } t;
   struct feed feed;
+  int64_t seed; /* the length with which the launch's file began, until a second restore; or NO_SEED */
   int shield; /* see shield.c; the program's descriptor through which the name leads, or -1 */
   int closes; /* see closer.c; -1 unless the rank has yet to show that it writes a file of --output */
   int writers; /* see closer.c; -1 but for rank 0's file of --output, from its restore on */
@@ -234,19 +238,28 @@ int kdg_shield_feed(struct run_file *b, char *text);
 int kdg_unshield_feed(const struct run_file *b, char *text);
 bool kdg_is_shield_text(const char *target);
 
-/* header.c. `file` is the run's. The caller frees a primer, which is NULL if there is none. */
-void kdg_note_bare(const struct run_file *b);
-bool kdg_has_fresh_seed(const struct run_file *b);
-int kdg_seed_launch(const struct run_file *b, char *text);
-int kdg_prime_feed(struct run_file *b, char *text);
-bool kdg_was_emptied(const struct feed *f);
+/* seed.c. The first two are for `kedge run`, and the first gives SEEDED if it has made the file. */
+enum { SEEDED = KEDGE_NONE };
+int kdg_seed_launch(const struct run_file *b, bool resumed, char *text);
+bool kdg_forget_seed(const struct run_file *b);
+int64_t kdg_seed_bytes(const struct run_file *b);
+int64_t kdg_unused_seed_bytes(const struct run_file *b); /* NO_SEED once a run of this launch has taken the output over */
+bool kdg_was_misled(const struct run_file *b);
+int kdg_refuse_misled(const struct run_file *b, char *text);
+int kdg_match_feed(struct run_file *b, char *text);
+bool kdg_set_sign(struct feed *f, int fd);
+void kdg_drop_sign(struct feed *f);
+bool kdg_was_begun_anew(const struct feed *f, const struct stat *info);
+int kdg_make_bare(const struct run_file *b, char *text); /* gives KEDGE_OK if that would change nothing */
 
 /* feed.c */
-uint64_t kdg_sum_of_start(const struct run_file *b, int fd, int64_t bytes);
+/* Where the part of a launch's file begins that is worth a cut, if it has `common` bytes of the `saved` ones. */
+int64_t kdg_start_of_news(int64_t common, int64_t saved);
 bool kdg_is_fed_file(const struct run_file *b, const struct stat *info);
 /* Has all that the program writes from now on follow what the run's file holds. */
 int kdg_restart_feed(struct run_file *b, char *text);
 int kdg_note_feed(struct run_file *b, char *text);
+int64_t kdg_restored_bytes(const struct run_file *b); /* as that note says, for any rank; or 0 */
 /* Closes the program's file to those who cannot read the output. */
 void kdg_close_feed(const struct run_file *b);
 /* Together these bring the run's file up to date. The first is brief, and copies all that a checkpoint call reads. */

@@ -92,6 +92,7 @@ static bool is_vacant(const struct run_file *b) {
 }
 
 int kdg_stage_run_file(struct run_file *b, char *text) {
+  if (b->fed && !kdg_was_misled(b)) b->seed = b->t.settled ? NO_SEED : kdg_unused_seed_bytes(b);
   if (!b->fed && !b->left && kdg_check_not_held(b, text)) return KEDGE_EINVAL;
   if (!elect_keeper(b) || (!b->t.settled && !kdg_stamp_run(b)) || (b->t.keeper && !b->t.settled && !stage_links(b)))
     return kdg_say(text, KEDGE_ESYSTEM, "cannot make a link for the output \"%s\": %s; an output needs a file system with room, and with symbolic links", b->name, kdg_strerror(errno));

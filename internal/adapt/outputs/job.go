@@ -12,8 +12,9 @@ import (
 
 // job is whose outputs a Guard has.
 type job struct {
-	store string
-	run   *pb.RunStatus
+	store      string
+	run        *pb.RunStatus
+	hasOutputs bool // in its newest checkpoint
 }
 
 // Observe gives the job's store, and the leader's latest word. Call it before each move.
@@ -21,7 +22,7 @@ func (k *Guard) Observe(store string, status *pb.Status) {
 	if k == nil {
 		return
 	}
-	k.job.Store(&job{store, status.GetRun()})
+	k.job.Store(&job{store, status.GetRun(), status.GetOutputs()})
 	// A rollback commits its source's record again, and the source may go once the job has saved.
 	listed := map[uint64]*pb.CheckpointInfo{}
 	for _, c := range status.GetCheckpoints() {

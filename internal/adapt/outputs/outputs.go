@@ -41,7 +41,11 @@ type Guard struct {
 	failure atomic.Pointer[error] // the latest of the move in hand
 	job     atomic.Pointer[job]
 	sources sync.Map // the ID that each rollback went back to, by its own
-	looks   singleflight.Group
+
+	seeded      sync.Map     // the files of --output that began the last launch with their saved rows
+	ranks       atomic.Int64 // of that launch
+	relaunching atomic.Bool  // a rank of that launch has asked for another
+	looks       singleflight.Group
 
 	mu        sync.Mutex          // is held while files move
 	stamp     uint64              // the store's, or 0 until it has been read
@@ -95,6 +99,7 @@ func (k *Guard) SetAside(ctx context.Context, ranks int, epoch Epoch) error {
 		if err := k.readRoll(ctx); err != nil {
 			return err
 		}
+		k.ranks.Store(int64(ranks))
 		for _, p := range k.given {
 			for _, name := range p.names(k.dir, ranks) {
 				k.named[name] = true
@@ -103,14 +108,14 @@ func (k *Guard) SetAside(ctx context.Context, ranks int, epoch Epoch) error {
 		if err := k.checkEpoch(ctx, epoch); err != nil {
 			return err
 		}
-		k.forgetLesson()
+		k.forgetRelaunch()
 		if err := k.takeRefusal(ctx); err != nil {
 			return err
 		}
 		if err := k.emptyShelter(ctx, false); err != nil {
 			return err
 		}
-		if err := k.each(ctx, func(name string) error { return client.SetOutputAside(name, k.named[name]) }); err != nil {
+		if err := k.freeNames(ctx); err != nil {
 			return err
 		}
 		return k.shelterAll(ctx)
@@ -169,7 +174,7 @@ func (k *Guard) PutInPlace(ctx context.Context, run string, epoch Epoch) error {
 		if err := k.checkEpoch(ctx, epoch); err != nil {
 			return err
 		}
-		k.forgetLesson()
+		k.forgetRelaunch()
 		return errors.Join(k.takeRefusal(ctx), k.emptyShelter(ctx, false), k.cutAbandoned(ctx, run), k.each(ctx, func(name string) error { return client.PutOutputInPlace(name, run) }))
 	})
 }

@@ -59,6 +59,26 @@ func (p pattern) names(dir string, ranks int) (names []string) {
 	return names
 }
 
+// shellWord returns a word from which bash makes the names of the files.
+func (p pattern) shellWord(dir string, ranks int) string {
+	names, field := p.names(dir, 1), rankField.FindStringSubmatchIndex(string(p))
+	if field == nil || ranks == 1 {
+		return quoted(names[0])
+	}
+	first := pattern(string(p)[field[0]:field[1]]).names("", 1)[0][1:]
+	after := string(p)[field[1]:]
+	return fmt.Sprintf("%s{%s..%d}%s", quoted(strings.TrimSuffix(names[0], first+after)), first, ranks-1, quoted(after))
+}
+
+var plainWord = regexp.MustCompile(`^[\w./-]*$`)
+
+func quoted(word string) string {
+	if plainWord.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}
+
 // resolved returns rank 0's file as a descriptor shows it, so that the other ranks need not each ask the file system.
 func (p pattern) resolved(dir string) string {
 	above, base := filepath.Split(p.names(dir, 1)[0])

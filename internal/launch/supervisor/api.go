@@ -96,14 +96,9 @@ type Observation struct {
 	HeirFinished bool
 	// SigwatchSignalled says that a signal has ended the last launch's sigwatch.
 	SigwatchSignalled bool
-	// Lesson is the running launch's, and comes for the last time with its Exit.
-	Lesson Lesson
-}
-
-// Lesson is what a launch has found out about the way in which its files of --output must begin.
-type Lesson struct {
-	Learnt  bool // the next one's will begin in another way, so its failure is no crash
-	Refused bool // it can save nothing, though its program may not mind
+	// Relaunch is a rank's reason why the running launch can save nothing, though its program may not mind. The next one can,
+	// so that is no crash. It comes for the last time with the Exit.
+	Relaunch string
 }
 
 // Exit is how a job's processes ended. failure is empty if all succeeded.

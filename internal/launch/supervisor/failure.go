@@ -19,8 +19,6 @@ import (
 // checkpoints that repeat a step, since a program may give all its checkpoints the same one.
 const nodeFailureFactor = 10
 
-var refusedHeader = Exit{Failure: "the program has written the header of an --output again, so this launch could save nothing; the next one's file will begin in another way", Code: -1}
-
 // retreat is how far crash loops have driven the job back.
 type retreat struct {
 	times    int
@@ -65,7 +63,7 @@ func (s *supervisor) blame() {
 	case s.probe.failure != "":
 		s.fail(s.failed.Failure+", and Slurm cannot start a step: "+s.probe.failure, false)
 	default:
-		s.fail(s.failed.Failure, !s.lesson.Learnt)
+		s.fail(s.failed.Failure, s.relaunch == "")
 	}
 }
 

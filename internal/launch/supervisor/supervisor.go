@@ -57,7 +57,7 @@ type supervisor struct {
 	clean             bool     // the job exited by itself, with success
 	strays            bool     // ranks may have outlived their launch, and no later one is known to have restored
 	signalled         stepSignals
-	lesson            Lesson // of the last launch
+	relaunch          string // why a rank of the last launch has asked for another
 	probe             probe
 	forgone           forgone
 	waitingFor        string // as last reported
@@ -170,9 +170,9 @@ func (s *supervisor) supervise() {
 	if s.Status != nil {
 		s.noteEnd()
 	}
-	s.lesson = cmp.Or(s.Lesson, s.lesson)
-	if s.Exit != nil && s.Exit.Failure == "" && s.lesson.Refused {
-		s.Exit = &refusedHeader
+	s.relaunch = cmp.Or(s.Relaunch, s.relaunch)
+	if s.Exit != nil && s.relaunch != "" && !s.Exit.isFinal(s.NoRetry) {
+		s.Exit = &Exit{Failure: s.relaunch, Code: -1}
 	}
 	s.clean = s.Exit != nil && s.Exit.Failure == ""
 	switch {
@@ -239,9 +239,9 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if s.fenced() {
 		s.out.Kill = true
 		s.replaced()
-	} else if s.lesson.Refused {
+	} else if s.relaunch != "" {
 		s.out.Kill = true
-		s.seekBlame(refusedHeader)
+		s.seekBlame(Exit{Failure: s.relaunch, Code: -1})
 	} else if hang := s.pulse.hang(s.Now, run); hang != "" && s.pulse.left && s.pulse.toTheEnd && !run.GetFailed() {
 		s.out.Kill = true // a relaunch would write its last output twice
 		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("every rank has closed Kedge, but %s was ended, as it had not exited %v later (--hang-after); look at the job's output", s.Program, s.HangAfter)})
@@ -347,7 +347,7 @@ func (s *supervisor) launch() {
 	p := &Plan{Run: s.runID(), Number: s.launches, Counts: s.layout.Counts, Nodes: s.layout.occupy(s.Status), Idle: s.layout.idle(s.Status), Renew: s.strays}
 	p.RollCall = s.needsRollCall(p.Idle)
 	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, slices.Clone(p.Idle), "", p.Run
-	s.narrator.resumed, s.signalled, s.failed, s.lesson = 0, stepSignals{}, Exit{}, Lesson{}
+	s.narrator.resumed, s.signalled, s.failed, s.relaunch = 0, stepSignals{}, Exit{}, ""
 	s.custody.sure = s.Now
 	s.pulse.start(s.Now)
 	s.startUp.launch(s.Now)

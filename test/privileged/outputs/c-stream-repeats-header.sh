@@ -11,7 +11,8 @@ int main(int argc, char **argv) {
   kedge_t *k;
   kedge_info_t from;
   FILE *table = fopen("table.txt", "ae");
-  if (argc < 2 || ftell(table) || kedge_open(&k, NULL) || kedge_restore(k, &from) < 0) return 3;
+  if (argc < 2 || kedge_open(&k, NULL) || kedge_restore(k, &from) < 0) return 3;
+  if (ftell(table) != (from.step ? 5 + 2 * from.step : 0)) return 5;
   for (int step = from.step + 1; step <= atoi(argv[1]); step++) {
     fprintf(table, "%s%d\n", ftell(table) ? "" : "step\n", step);
     if (kedge_checkpoint(k, step, KEDGE_REQUIRED)) return puts(kedge_error(k)), 4;

@@ -14,7 +14,8 @@ int main(int argc, char **argv) {
   kedge_t *k;
   kedge_info_t from;
   FILE *table = fopen("table.txt", "ae");
-  if (argc < 2 || ftell(table) || kedge_open(&k, NULL) || kedge_output_path(k, "energy.gz", path, sizeof path) || kedge_restore(k, &from) < 0) return 3;
+  if (argc < 2 || kedge_open(&k, NULL) || kedge_output_path(k, "energy.gz", path, sizeof path) || kedge_restore(k, &from) < 0) return 3;
+  if (ftell(table) != (from.step ? 5 + 2 * from.step : 0)) return 5;
   sprintf(command, "cat - %s >/dev/null", path);
   FILE *viewer = popen(command, "w");
   sprintf(command, "gzip >>%s", path);

@@ -1,8 +1,10 @@
 #!/bin/bash
 # Models of many habits write a table of --output that has a header. Each job runs to step 2, and is extended to step 4, with or without a further save.
-# Wrong: the header with which the second launch's file begins costs a row, gives a second header, or stops the job.
-# Right (promise 15): the table of an unbroken run. CONTROL=1 leaves the first run out.
+# Wrong: the saved rows with which the second launch's file begins cost a row, give a second header, or stop the job.
+# Right (promise 15): the table of an unbroken run. Only a model that insists on a new file may need the command that the job names.
+# CONTROL=1 leaves the first run out.
 . "$(dirname "$0")/../../lib/lib.sh" run
+. "$HERE/advice.sh.inc"
 cat >../model.py <<'PY'
 import os, sys, kedge
 how, last, saved_last = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
@@ -33,8 +35,7 @@ for how in once csv killed fails w x deletes trims trims-by-rename trims-own-hea
     mkdir "$T/$how$saved"; cd "$T/$how$saved"; new_store "$PWD.store"; run_flags=(--store "$PWD.store" --agent "--dir $PWD.disk" --ranks 1 --output rows)
     control || run -- python3 ../model.py $how 2 2 || no_setup "$how: the first run"
     run -- python3 ../model.py $how 4 $saved 2>../log; status=$?
-    # What a launch with no save has written is judged only once the job has ended.
-    if [ $status != 0 ] && [ $saved = 2 ] && grep -q 'header.*run the job again' ../log; then run -- env KEDGE_LAUNCH=9 python3 ../model.py $how 4 $saved; status=$?; fi
+    if [ "$how $status" = "x 70" ] && follow_advice ../log; then run -- python3 ../model.py $how 4 $saved; status=$?; fi
     [ "$status $(tr -d '\r' <rows | tr '\n' ,)" = "0 rain,0.0,0.0,0.0,0.0," ] || wrong "$how, saved to $saved: status $status, the table $(xargs <rows), and $(tail -5 ../log)"
   done
 done

@@ -1,7 +1,9 @@
 #!/bin/bash
 # After its load, a Fortran model stops with status 0 if its table of --output exists. The job runs to step 2, and is extended to step 4.
-# Wrong: every run finds the file that has the header, and stops. Right: the table of an unbroken run, by the second try. CONTROL=1 never stops.
+# Wrong: every run finds the file that has the saved rows, and stops.
+# Right: the first such run names a command, and the next has the table of an unbroken run. CONTROL=1 never stops.
 . "$(dirname "$0")/../../lib/lib.sh" run
+. "$HERE/advice.sh.inc"
 cat >../model.f90 <<END
 program table
   use kedge
@@ -29,6 +31,11 @@ END
 build "$T/model.f90"
 run_flags+=(--ranks 1 --output rows)
 run -- ../model first || no_setup "the first run"
-run -- ../model second || run -- ../model second; status=$?
+run -- ../model second 2>../log; status=$?
+cat ../log
+if ! control; then
+  follow_advice ../log || wrong "status $status, and the job names no way on"
+  run -- ../model second; status=$?
+fi
 [ "$status $(xargs <rows)" = "0 step 1 2 3 4" ] || wrong "status $status, and the table has $(xargs <rows)"
 right "the job goes on"
