@@ -15,3 +15,5 @@ Script: `test/privileged/outputs/c-stream-called-ofstream.sh`.
 **Release 0.5.0:** It finishes with the right output.
 
 **Fix.** Kedge now [looks for the C++ object](later-ofstream-passes-for-c-stream.md) that would own the stream. Under LLVM's library, every stream still needs the declaration.
+
+**Since 0.6.0.** [The search for the owner has gone](../no-search-for-buffers.md). The model is refused before any save, and is told the call to add. The script then adds it, and asks for the same rows as before.

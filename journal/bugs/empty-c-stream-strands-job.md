@@ -13,3 +13,5 @@ A model that tried to break [the rules for outputs](../where-saved-rows-are.md) 
 **Cost.** None is known.
 
 **Elsewhere.** The mark carries that through a restore.
+
+**Since 0.6.0.** [The search for the owner has gone](../no-search-for-buffers.md). The model is refused before any save, and is told the call to add. The script then adds it, and asks for the same rows as before.

@@ -25,3 +25,5 @@ Script: `test/privileged/outputs/later-ofstream-passes-for-c-stream.sh`.
 **Cost.** The first call that finds such a stream unused reads all of the rank's private memory that is in use, but for its regions and dense fields. A declared stream is never searched for.
 At first it read the fields too. With one of 2 GiB, on a busy machine, three such calls then took 1.27 to 1.40 s of the thread's time, and other calls about 0.4 s. They now take 0.42 to 0.54 s.
 Other memory still costs about 0.45 s for each GiB, with no bound. To stop at a bound would refuse a large job at its second month.
+
+**Since 0.6.0.** [That search has gone](../no-search-for-buffers.md), and the model is refused at its first call.

@@ -10,4 +10,6 @@ Script: `test/privileged/outputs/unused-stream-pause.sh`. A model found it as it
 
 **Built, and undone.** The search left out every mapping of over 64 MiB. The script's call fell from 597 ms to 1 ms. But a model whose `ofstream` follows 128 MiB of work in one object was then no longer refused. After one kill it ended with 0, and lacked two of its four rows.
 
-**Open.** The search stays, since the old bug lost rows. The script is expected to fail.
+**Fix.** [No call searches for buffers](../no-search-for-buffers.md). In a process that has C++ file streams, a C stream for an output is refused until it is declared.
+
+**Test.** The script now declares the output if its first call is refused, and both calls together must be brief. Release 0.6.0 fails it.

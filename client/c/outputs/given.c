@@ -45,7 +45,7 @@ int kdg_check_given_writers(kedge_t *k) {
   for (int i = 0; given_pattern(i); i++) {
     char name[MAX_NAME + 1], variable[32];
     snprintf(variable, sizeof variable, "KEDGE_OUTPUT_REAL_%d", i);
-    if (!name_for_rank(given_pattern(i), k->rank, name) && kdg_env(variable) && kdg_has_written(k, kdg_env(variable))) return refuse_other_writer(k, name);
+    if (!name_for_rank(given_pattern(i), k->rank, name) && kdg_env(variable) && kdg_has_written(kdg_env(variable))) return refuse_other_writer(k, name);
   }
   return KEDGE_OK;
 }

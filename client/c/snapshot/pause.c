@@ -117,8 +117,6 @@ int kdg_arm(kedge_t *k, const struct attempt *a) {
 
 void kdg_begin_pause(kedge_t *k) { k->copier->calling = true; }
 
-bool kdg_is_pausing(const kedge_t *k) { return k->copier->calling; }
-
 void kdg_end_pause(kedge_t *k, const struct attempt *a) {
   kdg_free_table(&k->copier->draft.view);
   k->copier->draft = (struct snapshot){0};

@@ -112,7 +112,6 @@ void kdg_begin_pause(kedge_t *k);
 int kdg_draft_snapshot(kedge_t *k, struct attempt *a, struct gate *gate); /* gate is NULL without outputs */
 bool kdg_has_buffer(const kedge_t *k);
 void kdg_void_draft(kedge_t *k, const char *cause, const char *why);
-bool kdg_is_pausing(const kedge_t *k);
 void kdg_end_pause(kedge_t *k, const struct attempt *a);
 
 /* field_snapshot.c */

@@ -1,7 +1,8 @@
 #!/bin/bash
 # A C++ model has 2 GiB of work arrays that are no part of its state, and a C stream for an output that has had no row yet. It saves one number.
+# If that is refused, it declares the output, and tries again.
 # Wrong: the first call reads all that memory, to see whether an ofstream owns the stream.
-# Right (promise 6): the call takes under 100 ms of the thread's own time. With CONTROL=1 the stream has had a row.
+# Right (promise 6): the calls take under 100 ms of the thread's own time. With CONTROL=1 the stream has had a row.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat >../model.cc <<'END'
 #include <cstdio>
@@ -27,7 +28,7 @@ int main() {
   FILE *rows = fopen(path, "a");
   if (getenv("CONTROL")) fputs("none\n", rows);
   long began = milliseconds();
-  if (kedge_checkpoint(k, step, KEDGE_REQUIRED)) return 1;
+  if (kedge_checkpoint(k, step, KEDGE_REQUIRED) && (kedge_output_flushed(k, "storms.txt") || kedge_checkpoint(k, step, KEDGE_REQUIRED))) return 1;
   long pause = milliseconds() - began;
   std::ofstream("../pause") << pause << "\n";
   return kedge_wait(k, KEDGE_SAVED, 100, nullptr) || fclose(rows) || kedge_close(k);
