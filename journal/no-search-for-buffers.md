@@ -21,3 +21,26 @@ GNU's `ofstream` has a `FILE` that it never uses. So a `FILE` that has been used
 So for `--output` only an unused stream is refused. Its way on is `fwide(stream, -1)`, which marks the stream as used, and which only the owner of a `FILE` can call. That refusal can come late: a model with rare rows may meet it first at a resume. It loses nothing.
 
 Whether a process has file streams is read from its libraries' symbols, once for each library that is loaded.
+
+## Python
+Kedge notes each file object as it is made, when it is among the collector's youngest objects. A save flushes the ones that it has noted.
+
+| A new file | How Kedge hears of it |
+|---|---|
+| One that is opened, by name or on a descriptor | The audit event `open` comes while the `FileIO` is being made. |
+| A buffer or text file over a known one | It asks the file below whether it is writable, and Kedge has put its own method there. |
+| A compressor | It asks nothing, so Kedge replaces `__new__` of the base class of all four. Release 0.6.0 saw it by a count of references. |
+| One that is older than the client | One search at the load, if an output is open then. |
+
+A collection can age the file before Kedge looks. So it lists the youngest generation, then the next, and all objects only if one that promotes has run since its last look. The tests set the collector's thresholds to 1 and to 0 for that.
+
+With the collector off, every object is young, and each `open` would list them all. After such a listing Kedge calls `gc.freeze` and `gc.unfreeze`, which move them to the oldest generation in constant time.
+
+A descriptor with no known file may have a buffer that Kedge has missed, so it is refused until `output_flushed` is called. That also stops a right program that uses `os.write`.
+
+| Another way | Why not |
+|---|---|
+| Replace `builtins.open` | It misses `io.FileIO`, and any module that took the function earlier. |
+| Follow only files whose names are an output's | A link or a descriptor has another name, and a file of `--output` has no declaration. |
+
+Nothing is installed until the job has an output. After that, every file that the program opens for writing costs a look at the young objects.

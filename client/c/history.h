@@ -39,8 +39,9 @@ int kedge_save_packed(kedge_t *k, int64_t step, unsigned flags, const kedge_pack
 /* The description of a region in the checkpoint that a restore would take, or "". It probes if needed, so a restore must follow on all ranks. */
 int kedge_saved_description(kedge_t *k, const char *name, const char **description);
 /* For a binding that can flush its language's buffers, before each save and at both ends of a load. flush gets each output that the program has open, by its path,
- * its name and a descriptor. It returns how long the file should be, -1 if it does not know the file, or KEDGE_COMPRESSED_FILE. Within a save this does nothing. */
-enum { KEDGE_COMPRESSED_FILE = -2 };
+ * its name and a descriptor. It returns how long the file should be, -1 if it does not know the file, or one of the values below.
+ * The second is -1 from a binding that may have missed a buffer, so that the program must declare the output. Within a save this does nothing. */
+enum { KEDGE_COMPRESSED_FILE = -2, KEDGE_UNDECLARED_FILE = -3 };
 /* One of these is added to the length of a Fortran unit that is not of direct access. */
 #define KEDGE_FORMATTED_FILE (INT64_C(1) << 62)
 #define KEDGE_UNFORMATTED_FILE (INT64_C(1) << 61)

@@ -13,4 +13,6 @@ Script: `test/privileged/outputs/python-output-pause.sh`. A model found it in 0.
 | Catch new files in a callback of the collector | Built, and undone. The script's save fell from 636 ms to 1 ms. But Python runs signal handlers inside such a callback, and drops what they raise. A model that makes many lists missed 71 of 100 signals whose handler raises, as that of Ctrl-C does, and none without the callback. It would not help a program that never collects, either. |
 | Stop the search at the bound, and refuse | Rejected. It would stop jobs that 0.5.0 ran. |
 
-**Open.** Each shorter search that we know of can lose rows. The script is expected to fail, and promise 6 no longer excuses the search.
+**Fix.** [Kedge notes each file as it is made](../no-search-for-buffers.md#python), and refuses a descriptor that it does not know until the program has declared it.
+
+**Test.** The script, which failed before and is unchanged. `client/python/tests/test_flush.py` takes the collector's list away during each save.

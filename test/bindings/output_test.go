@@ -361,6 +361,7 @@ import kedge, numpy, os, sys
 with kedge.Client("job", max_stall_s=0.1) as k:
     state = {"u": numpy.ones(1 << 19)}
     os.open(k.output_path(sys.argv[1]), os.O_WRONLY)
+    k.output_flushed(sys.argv[1])
     for step in 1, 2:
         assert not k.save(step, state) and "did not answer" in k.status().skip_reason and k.status().pause_s < 2, k.status()
     k.drop(sys.argv[1])

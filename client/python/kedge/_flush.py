@@ -1,144 +1,146 @@
-"""Flushes the file objects through which the program writes its outputs."""
+"""Flushes the file objects through which the program writes its outputs.
+
+Python has no list of its files, and a search of all objects would stretch a save's pause. So each file is noted
+as it is made, while it is among the youngest. See journal/no-search-for-buffers.md.
+"""
 
 from __future__ import annotations
 
-import collections
 import contextlib
 import functools
 import gc
+import gzip
 import io
 import itertools
+import os
 import sys
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from typing import Any
 
 from . import _core
 from ._handle import Handle
 
 _FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _ANY_FILE = io.IOBase.__mro__[1]  # which is no abstract class, and so is quick to test for
+_COMPRESSOR = gzip.GzipFile.__mro__[1]  # the base of the files of bz2, lzma and zstd too, whose module is private
 # What the core is told of a file's length.
-_COMPRESSED_FILE, _UNKNOWN_FILE, _ANY_LENGTH, _NEVER_WRITTEN = -2, -1, 0, 2**63 - 1
+_UNDECLARED_FILE, _COMPRESSED_FILE, _ANY_LENGTH, _NEVER_WRITTEN = -3, -2, 0, 2**63 - 1
+# Only a program that has turned the collector off has so many young objects.
+_MANY_OBJECTS = 50_000
 
 
-def _descriptor(file: io.IOBase | None) -> int:
-    with contextlib.suppress(ValueError, OSError, AttributeError):  # it is closed, or lies over no file
-        if file is not None:
-            return file.fileno()
+def _descriptor(file: io.IOBase) -> int:
+    with contextlib.suppress(Exception):  # it is closed, is still being made, or lies over no file
+        return file.fileno()
     return -1
 
 
-def _is_compressor(file: object) -> bool:
-    """The files of gzip, bz2, lzma and zstd have this base, whose module is private."""
-    return any(base.__name__ == "BaseStream" for base in type(file).__mro__)
+def _files_among(*generation: int) -> Iterator[io.IOBase]:
+    """Give this to list, which then runs no Python code. Another thread could not resize a tuple while it is listed."""
+    objects, again = itertools.tee(itertools.chain.from_iterable(itertools.starmap(gc.get_objects, [generation])))
+    return itertools.chain(itertools.compress(objects, map(_ANY_FILE.__subclasscheck__, map(type, again))))
 
 
-def _generations() -> Iterator[list[object]]:
-    """Yields the collector's objects, the youngest first. It lists those of gc.freeze only once they are thawed."""
-    yield gc.get_objects(0) + gc.get_objects(1)
-    yield gc.get_objects()
-    if gc.get_freeze_count():
-        gc.unfreeze()
-        yield gc.get_objects()
+def _promotions() -> int:
+    """Counts the collections that have moved objects to the oldest generation."""
+    return sum(stats["collections"] for stats in gc.get_stats()[1:])
 
 
-class _Search:
-    """Looks no further back than the raw file that owns a descriptor, since the buffers over it are younger."""
+class _Files:
+    """Each new file raises an audit event, or asks the file below it whether it is writable."""
 
     def __init__(self) -> None:
-        self._generations = _generations()
-        self._found: dict[int, list[io.IOBase]] = {}
+        self._known: dict[int, weakref.ref[io.IOBase]] = {}
+        self._promotions = _promotions()
+        self.searched = False
+        for printer in sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__:
+            buffer = getattr(printer, "buffer", None)
+            self._note([printer, buffer, getattr(buffer, "raw", None)])
+        sys.addaudithook(self._hear)
+        _COMPRESSOR.__new__ = staticmethod(self._new_compressor)  # type: ignore[assignment]
 
-    def files_of(self, fd: int) -> list[io.IOBase]:
-        while not any(isinstance(file, io.FileIO) and file.closefd for file in self._found.get(fd, [])):
-            objects = next(self._generations, None)
-            if objects is None:
-                break
-            self._found = {}
-            for file in itertools.compress(objects, map(_ANY_FILE.__subclasscheck__, map(type, objects))):
-                if isinstance(file, _FILES) or (isinstance(file, io.IOBase) and _is_compressor(file)):
-                    self._found.setdefault(_descriptor(file), []).append(file)
-        return self._found.get(fd, [])
+    def _hear(self, event: str, arguments: tuple[object, ...]) -> None:
+        if event == "open" and len(arguments) == 3:
+            _, mode, flags = arguments
+            if mode and isinstance(flags, int) and flags & (os.O_WRONLY | os.O_RDWR):  # os.open gives no mode
+                self._note_newest()
+
+    def _new_compressor(self, kind: type[io.IOBase], *_arguments: object, **_keywords: object) -> io.IOBase:
+        """A compressor asks nothing of the file that it is given."""
+        file = io.BufferedIOBase.__new__(kind)
+        self._note([file])
+        return file
+
+    def _writable(self, reference: weakref.ref[io.IOBase]) -> bool:
+        self._note_newest()
+        file = reference()
+        return file is None or type(file).writable(file)
+
+    def _note(self, objects: Iterable[Any]) -> bool:
+        """Returns whether one was new, and is still being made."""
+        unmade = False
+        for file in objects:
+            if id(file) in self._known or not issubclass(type(file), (*_FILES, _COMPRESSOR)):
+                continue
+            reference = self._known[id(file)] = weakref.ref(file, functools.partial(self._known.pop, id(file)))
+            if isinstance(file, _FILES):
+                vars(file)["writable"] = functools.partial(self._writable, reference)
+                unmade |= _descriptor(file) < 0
+        return unmade
+
+    def _note_newest(self) -> None:
+        """A collection may have aged the file since it was allocated."""
+        found = self._note(list(_files_among(0))) or self._note(list(_files_among(1)))
+        if not found and self._promotions != _promotions():
+            self._note(list(_files_among()))
+        self._promotions = _promotions()
+        if gc.get_count()[0] > _MANY_OBJECTS and not gc.get_freeze_count():
+            gc.freeze()  # together these only age the objects, so that the next file does not list them again
+            gc.unfreeze()
+
+    def search(self, fd: int) -> None:
+        """Finds the older files. The collector lists those of gc.freeze only once they are thawed."""
+        if not self.searched:
+            self._note(list(_files_among()))
+        if not self.of(fd) and gc.get_freeze_count():
+            gc.unfreeze()
+            self._note(list(_files_among()))
+        self.searched = True
+
+    def of(self, fd: int) -> list[io.IOBase]:
+        return [
+            file
+            for reference in list(self._known.values())
+            if (file := reference()) is not None and _descriptor(file) == fd
+        ]
 
 
 @functools.cache
-def _openings() -> collections.Counter[int]:
-    """Counts, from its first call on, the files that the program opens on each descriptor that it already has."""
-    counts: collections.Counter[int] = collections.Counter()
-
-    def count(event: str, arguments: tuple[object, ...]) -> None:
-        if event == "open" and arguments and isinstance(arguments[0], int):
-            counts[arguments[0]] += 1
-
-    sys.addaudithook(count)
-    return counts
+def follow_files() -> _Files:
+    """Call this as soon as the job is known to have an output."""
+    return _Files()
 
 
-class _Layers:
-    """The files that were found for one descriptor. The program may put another over them at any time.
+def flush_outputs(handle: Handle, *, loading: bool) -> None:
+    raised: list[BaseException] = []
 
-    Each of Python's buffers asks the file below whether it is writable, and any other wrapper adds a reference.
-    A file that takes the place of one, as a new sys.stdout does, removes a reference.
-    """
+    def flush(_path: bytes, _name: bytes, fd: int) -> int:
+        try:
+            if loading:
+                follow_files().search(fd)
+            files = follow_files().of(fd)
+            if any(isinstance(file, _COMPRESSOR) for file in files):
+                return _COMPRESSED_FILE
+            for file in files:
+                file.flush()
+        except OSError:
+            return _NEVER_WRITTEN
+        except BaseException as error:  # which cannot pass through the core
+            raised.append(error)
+            return _UNDECLARED_FILE
+        return _ANY_LENGTH if files else _UNDECLARED_FILE
 
-    def __init__(self, fd: int, files: list[io.IOBase]) -> None:
-        self._opened = _openings()[fd]
-        self._files = [weakref.ref(file) for file in files]
-        self._references = 0
-        self._wrapped = False
-        for file in files:
-            vars(file)["writable"] = self._note_wrapper
-
-    def _note_wrapper(self) -> bool:
-        self._wrapped = True
-        return True
-
-    def files(self) -> list[io.IOBase]:
-        return [file for reference in self._files if (file := reference())]
-
-    def count_references(self) -> int:
-        self._references = sum(map(sys.getrefcount, self.files()))
-        return self._references
-
-    def are_all_of(self, fd: int) -> bool:
-        before = self._references
-        unchanged = not self._wrapped and self._opened == _openings()[fd] and 0 < self.count_references() == before
-        return unchanged and all(_descriptor(reference()) == fd for reference in self._files)
-
-
-class Flusher:
-    """Searches the interpreter's objects only for a descriptor whose files it does not know."""
-
-    def __init__(self) -> None:
-        self._layers: dict[int, _Layers] = {}
-
-    def _files_of(self, fd: int, search: _Search) -> list[io.IOBase]:
-        if fd not in self._layers:
-            self._layers[fd] = _Layers(fd, search.files_of(fd))
-        return self._layers[fd].files()
-
-    def __call__(self, handle: Handle) -> None:
-        self._layers = {fd: layers for fd, layers in self._layers.items() if layers.are_all_of(fd)}
-        search = _Search()
-        raised: list[BaseException] = []
-
-        def flush(_path: bytes, _name: bytes, fd: int) -> int:
-            try:
-                files = self._files_of(fd, search)
-                if any(map(_is_compressor, files)):
-                    return _COMPRESSED_FILE
-                for file in files:
-                    file.flush()
-            except OSError:
-                return _NEVER_WRITTEN
-            except BaseException as error:  # which cannot pass through the core
-                raised.append(error)
-                return _UNKNOWN_FILE
-            return _ANY_LENGTH if files else _UNKNOWN_FILE
-
-        _core.library().kedge_flush_outputs(handle, _core.Flush(flush))
-        search = _Search()  # the callback lives until a collection, and must keep no file open
-        for layers in self._layers.values():
-            layers.count_references()
-        if raised:
-            raise raised[0]
+    _core.library().kedge_flush_outputs(handle, _core.Flush(flush))
+    if raised:
+        raise raised[0]

@@ -7,6 +7,7 @@ cat >../model.py <<'PY'
 import os, kedge
 with kedge.Client("model") as k:
     path = k.output_path("rows")
+    k.output_flushed("rows")
     with k.load() as saved:
         first = saved["step"] + 1 if saved else 1
     fd, waiting = os.open(path, os.O_WRONLY | os.O_APPEND), b""

@@ -1,0 +1,100 @@
+"""A save flushes every Python file over an output, or refuses, and never lists the interpreter's objects."""
+
+import bz2
+import codecs
+import gc
+import io
+import logging
+import os
+from pathlib import Path
+
+import kedge
+import pytest
+
+APPEND = os.O_WRONLY | os.O_APPEND
+
+
+class Table(io.TextIOWrapper):
+    pass
+
+
+def over_a_binary_file(path, k):
+    binary = open(path, "ab")  # noqa: SIM115
+    k.save(0, {}, required=True)
+    return io.TextIOWrapper(binary)
+
+
+def over_a_raw_file(path, k):
+    raw = io.FileIO(path, "a")
+    k.save(0, {}, required=True)
+    return Table(io.BufferedWriter(raw))
+
+
+def beside_another_file(path, k):
+    first = open(path, "a")  # noqa: SIM115
+    k.save(0, {}, required=True)
+    second = open(first.fileno(), "a", closefd=False)  # noqa: SIM115
+    second.first = first
+    return second
+
+
+WAYS = {
+    "open": lambda path, _: open(path, "a"),  # noqa: SIM115
+    "update": lambda path, _: open(path, "a+"),  # noqa: SIM115
+    "pathlib": lambda path, _: Path(path).open("a"),  # noqa: SIM115
+    "fdopen": lambda path, _: os.fdopen(os.open(path, APPEND), "a"),
+    "codecs": lambda path, _: codecs.getwriter("utf-8")(open(path, "ab")),  # noqa: SIM115
+    "logging": lambda path, _: logging.FileHandler(path)._open(),
+    "later text": over_a_binary_file,
+    "later buffer": over_a_raw_file,
+    "second file": beside_another_file,
+}
+
+
+@pytest.fixture(params=[(700, 10, 10), (1, 1, 1), (2, 0, 0), (0, 0, 0)], ids=["usual", "eager", "ageing", "off"])
+def collector(request):
+    """A file may be in any generation by the time that it is looked for."""
+    before = gc.get_threshold()
+    gc.set_threshold(*request.param)
+    yield
+    gc.set_threshold(*before)
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.usefixtures("collector")
+def test_a_save_flushes_a_file_without_a_search(k, tmp_path, monkeypatch, way):
+    path = k.output_path(tmp_path / "rows")
+    with WAYS[way](path, k) as rows:
+        rows.write("1\n")
+        with monkeypatch.context() as patch:
+            patch.delattr(gc, "get_objects")
+            k.save(1, {}, required=True)
+        assert path.read_text() == "1\n"
+
+
+def test_a_bare_descriptor_is_refused_until_it_is_declared(k, tmp_path):
+    name = tmp_path / "rows"
+    fd = os.open(k.output_path(name), APPEND)
+    with pytest.raises(kedge.InvalidError, match=rf'k\.output_flushed\("{name}"\)'):
+        k.save(1, {}, required=True)
+    k.output_flushed(name)
+    k.save(1, {}, required=True)
+    os.close(fd)
+
+
+def test_a_compressor_over_a_known_file_is_refused(k, tmp_path):
+    with open(k.output_path(tmp_path / "rows"), "ab") as file:
+        k.save(1, {}, required=True)
+        with bz2.BZ2File(file, "a") as packed:
+            packed.write(b"1\n")
+            with pytest.raises(kedge.InvalidError, match="compressed"):
+                k.save(2, {}, required=True)
+
+
+def test_a_followed_file_still_says_whether_it_is_writable(k, tmp_path):
+    path = k.output_path(tmp_path / "rows")
+    with open(path) as reader, open(path, "a") as writer:
+        assert writer.writable()
+        assert not reader.writable()
+    with pytest.raises(ValueError, match="closed"):
+        writer.writable()
