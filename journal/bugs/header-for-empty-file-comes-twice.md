@@ -22,3 +22,10 @@ The last three could be mended. The first cannot by the file alone, since a mode
 **Elsewhere.** The file of `kedge_output_path` and a watched output have the saved rows themselves. [A binary header](binary-header-comes-twice.md) still comes again.
 
 **Since 0.6.0.** [A seed](../seeding-a-launchs-file.md) has replaced the primer.
+
+These scripts came with the seed. A model wrote each for a fault that it saw in the prototype, or to guard what 0.6.0 did.
+
+- `seed-follows-the-checkpoint.sh` goes back, forward and through a reset. Release 0.6.0 fails it.
+- `banner-cut-holds-no-seed.sh` checks that a cut has only what the program wrote as it started.
+- `equal-rows-overwrite-seed.sh` has Fortran write equal rows over the seed.
+- `given-output-of-0.6.sh` resumes from the files and notes that 0.6.0 left when it was killed.
