@@ -133,6 +133,20 @@ func TestAProgramThatKeepsTwoSets(t *testing.T) {
 	require.Equal(t, "1 r.1/empty r.1/state 1\n", s.read("seen"))
 }
 
+// The copy stands, since neither change says that the set was unfinished.
+func TestACopiedSetMayBePacked(t *testing.T) {
+	s := newScripted(t)
+	s.gates("copied", "saved")
+	j := s.run("--watch DIR/r.{step}.*"+cold+"--check 12", `
+		put() { echo whole | tee r.$1.a >r.$1.b; }
+		put 1; put 2; gate copied; gzip r.1.a; echo z >r.1.b; put 3; gate saved`)
+	j.awaitMessage("the set 1 is copied")
+	s.open(j, "copied")
+	s.awaitStep(j, 1)
+	s.open(j, "saved")
+	j.wantExit(0)
+}
+
 // The program fills a set only after it has begun the next, by when Kedge has copied it.
 func TestASetThatChangesAfterItsCopyIsCopiedAgain(t *testing.T) {
 	s := newScripted(t)

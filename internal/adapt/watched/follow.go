@@ -193,10 +193,11 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 		_, err := s.askAll(ctx, discard)
 		return against, err
 	}
+	own := s.shapeOf(c.key, before)
 	if s.isSure(c) {
-		return s.commit(ctx, c, s.shapeOf(c.key, before))
+		return s.commit(ctx, c, own)
 	}
-	s.holdBack(c, before)
+	s.holdBack(c, own)
 	return objection{}, nil
 }
 

@@ -12,7 +12,7 @@ import (
 // heldSet has been copied, and waits for its commit.
 type heldSet struct {
 	set
-	copied [][]slice // the files that were in each node's care
+	shape shape
 }
 
 // isSure reports whether a finished set cannot have been closed by a death, or is known to be whole even so.
@@ -33,8 +33,8 @@ func (s *Session) isSure(c set) bool {
 }
 
 // holdBack takes a set that has been copied. The log explains only the launch's first.
-func (s *Session) holdBack(c set, copied [][]slice) {
-	s.held = &heldSet{c, copied}
+func (s *Session) holdBack(c set, own shape) {
+	s.held = &heldSet{c, own}
 	if s.ledger.excuse(c.key); !s.toldHeld {
 		s.Say("the set " + c.label + " is copied, and will be saved once one more is begun; --done would save each set at once")
 		s.toldHeld = true
@@ -52,35 +52,35 @@ func (s *Session) settleHeld(ctx context.Context, finished []set) error {
 		}
 		return nil
 	}
-	now, against, err := s.inspect(ctx, h.key, nil)
-	switch {
-	case err != nil:
+	reports, err := s.ask(ctx, func(int) order { return order{Verb: confirm, Key: h.key} })
+	if err != nil {
 		return err
-	case against.why != "" || !h.stillHas(now):
+	} else if s.objections(reports).why != "" {
 		return s.dropHeld(ctx)
 	}
 	if err := s.admit(); err != nil {
 		return err
 	}
 	s.held = nil
-	if against, err = s.commit(ctx, h.set, s.shapeOf(h.key, h.copied)); against.why != "" {
+	against, err := s.commit(ctx, h.set, h.shape)
+	if against.why != "" {
 		s.ledger.object(h.key, against)
 	}
 	return err
 }
 
-// stillHas reports whether the copy has each of these files as it is now. The program may have deleted the others.
-func (h *heldSet) stillHas(now [][]slice) bool {
-	for node, files := range now {
-		copied := map[string]stamp{}
-		for _, f := range h.copied[node] {
-			copied[f.Path] = f.stamp()
-		}
-		if slices.ContainsFunc(files, func(f slice) bool { return copied[f.Path] != f.stamp() }) {
-			return false
-		}
+// confirm objects if the program has gone back to the set that is staged. It may have deleted or packed any of its files by now.
+func (w *watcher) confirm(key string) report {
+	if open := w.openIn(key); open != "" {
+		return report{Against: open + " is open again"}
 	}
-	return true
+	for _, s := range w.staged.slices {
+		refresh(s.Path)
+	}
+	if err := (savedSet{slices.Clone(w.staged.slices), w.staged.sums}).check(false); err != nil {
+		return report{Against: err.Error()}
+	}
+	return report{}
 }
 
 // dropHeld leaves the set to be judged anew.

@@ -25,12 +25,8 @@ func (w *watcher) inspect(key string) (r report, err error) {
 	if w.matcher.naming == byRename {
 		key = ""
 	}
-	inSet := func(path string) bool {
-		n, _ := w.matcher.parse(path)
-		return n.whole && !n.marker && n.key == key
-	}
-	if open := openForWriting(w.processes(), w.leadingDirs(), inSet); len(open) > 0 {
-		return report{Against: slices.Min(open) + " is still open"}, nil
+	if open := w.openIn(key); open != "" {
+		return report{Against: open + " is still open"}, nil
 	} else if err := w.lister.list(); err != nil {
 		return r, err
 	}
@@ -44,6 +40,18 @@ func (w *watcher) inspect(key string) (r report, err error) {
 		return report{Against: early + " has appeared with a new time, so the job may have started over"}, nil
 	}
 	return r, err
+}
+
+// openIn returns a file of a set that the program has open for writing on this node, or "".
+func (w *watcher) openIn(key string) string {
+	open := openForWriting(w.processes(), w.leadingDirs(), func(path string) bool {
+		n, _ := w.matcher.parse(path)
+		return n.whole && !n.marker && n.key == key
+	})
+	if len(open) == 0 {
+		return ""
+	}
+	return slices.Min(open)
 }
 
 // weigh is inspect for a set that was there before the launch.

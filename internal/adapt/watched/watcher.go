@@ -208,6 +208,8 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		if r, err = w.inspect(o.Key); err == nil && r.Against == "" {
 			r.Against, err = w.markOutputs(o.Lengths)
 		}
+	case confirm:
+		return w.confirm(o.Key), nil
 	case commit:
 		if r, err = w.commit(o); err == nil && r.Against == "" && len(w.first) > 0 {
 			w.retireFirst()

@@ -178,7 +178,7 @@ func (s *Session) judgeBySizes(ctx context.Context, label string, own shape) (ob
 	if less, more := s.differences(own, s.whole); s.whole != nil && s.whole.bytes() == due && less+more != "" {
 		why, oversized = cmp.Or(more, less)+" as in the last whole set", more != ""
 	} else if has != due {
-		why = fmt.Sprintf("it has %d bytes in all, and not %d as --check says", has, due)
+		why = fmt.Sprintf("it has %d bytes in all, and not %d as --check says; if it is whole, give --check %[1]d", has, due)
 	} else {
 		return objection{}, nil
 	}

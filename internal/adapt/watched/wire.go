@@ -39,6 +39,7 @@ const (
 	search                // find where the set cuts the outputs
 	stage                 // copy slices of it
 	reinspect             // describe it again, and mark the outputs
+	confirm               // say whether what was staged has changed since
 	commit                // save what was staged
 	discard               // or drop it
 	release               // forget the sets up to one
