@@ -70,6 +70,7 @@ plant half-chunk-revisited by-value-reshard 3 internal/node/restore/recent.go 's
 plant rule-forgotten thinning-steps 8 internal/control/coordinator/collect/keep.go 's/co.cat.Rule().Union(co.fleet.AskedRule())/co.fleet.AskedRule()/; s/co.rule().Union(policy.LoggedRule())/co.rule()/'
 plant clock-runs-fast thinning-time 8 internal/control/coordinator/attempts/commit.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
 plant closed-is-complete watch 14 internal/adapt/watched/follow.go 's/s.finished(sets, ended)/s.finished(sets, true)/; s/if s.isSure(c) {/if true {/'
+plant one-later-set watch 14 internal/adapt/watched/held.go 's/p, count) < 2/p, count) < 1/'
 plant stale-window smooth-windows 3 internal/node/restore/window.go 's/ && w.halves\[w.wanted%2\] == w.wanted//'
 plant left-packed smooth-restores 3 internal/format/bundle/pack.go 's/^\tchunk := Sealed{Raw(dst)/\tif p.Proven() { return Sealed{data: dst}, nil }\n&/'
 plant rooms-leak smooth-tight 7 internal/node/tier/scratch.go 's/rooms.free = append(rooms.free, r)/_ = r/'

@@ -26,13 +26,13 @@ func thinned(rule Event, listed ...int64) *story {
 	return s.list(entries...)
 }
 
-// watched has run r write sets 1 and 2, and run s write set 2 again and begin set 3.
+// watched has run r write sets 1 and 2, and run s write the sets 2 and 3 and begin set 4.
 func watched() *story {
 	s := newStory()
 	for _, w := range []struct {
 		run  string
 		step int64
-	}{{"r", 1}, {"r", 2}, {"s", 2}, {"s", 3}} {
+	}{{"r", 1}, {"r", 2}, {"s", 2}, {"s", 3}, {"s", 4}} {
 		s.as(w.run).both(Event{Op: Wrote, Step: w.step, Digest: digest(w.run, w.step)})
 	}
 	return s.as("t")
@@ -48,24 +48,25 @@ func TestArraysRulesAndSets(t *testing.T) {
 		s      *story
 		broken []int
 	}{
-		"another layout":            {global("all"), nil},
-		"a wrong cell":              {global("all but one"), []int{3}},
-		"a wrong cell in the store": {global("all").add(Event{Op: Arrays, ID: 1, Step: 1, Digest: "all but one", Global: true}), []int{2}},
-		"thinned by steps":          {thinned(bySteps, 3, 6, 8, 9), nil},
-		"a period of steps is gone": {thinned(bySteps, 6, 8, 9), []int{8}},
-		"not the period's first":    {thinned(bySteps, 4, 6, 8, 9), []int{8}},
-		"thinned by time":           {thinned(byTime, 1, 4, 6, 8, 9), nil},
-		"a period of time is gone":  {thinned(byTime, 1, 6, 8, 9), []int{8}},
-		"a whole set":               {watched().list(entry(2, "saved")).given("s", 2), nil},
-		"a set that is in hand":     {watched().list(entry(3, "saved")), []int{14}},
-		"a set that was in hand":    {watched().list(entry(3, "saved")).both(Event{Op: Wrote, Step: 4}), []int{14}},
-		"a set that is marked":      {watched().both(Event{Op: Marked, Step: 3}).list(entry(3, "saved")), nil},
-		"a set that is marked late": {watched().list(entry(3, "saved")).both(Event{Op: Marked, Step: 3}), []int{14}},
-		"a torn set":                {watched().given("torn", 2), []int{3}},
-		"a mixed set":               {watched().given("r", 2).edit(func(e *Event) { e.Digest = digest("s", 2) }), []int{3}},
-		"output that was not cut":   {watched().given("r", 2).edit(func(e *Event) { e.Error = "the track was too long" }), []int{3}},
-		"a saved set is missed":     {watched().list(entry(2, "saved")).given("r", 1), []int{1}},
-		"a durable set is missed":   {watched().list(entry(2, "durable")).harm(Wipe, "a", "b").given("r", 1), []int{4}},
+		"another layout":               {global("all"), nil},
+		"a wrong cell":                 {global("all but one"), []int{3}},
+		"a wrong cell in the store":    {global("all").add(Event{Op: Arrays, ID: 1, Step: 1, Digest: "all but one", Global: true}), []int{2}},
+		"thinned by steps":             {thinned(bySteps, 3, 6, 8, 9), nil},
+		"a period of steps is gone":    {thinned(bySteps, 6, 8, 9), []int{8}},
+		"not the period's first":       {thinned(bySteps, 4, 6, 8, 9), []int{8}},
+		"thinned by time":              {thinned(byTime, 1, 4, 6, 8, 9), nil},
+		"a period of time is gone":     {thinned(byTime, 1, 6, 8, 9), []int{8}},
+		"a whole set":                  {watched().list(entry(2, "saved")).given("s", 2), nil},
+		"a set that is in hand":        {watched().list(entry(4, "saved")), []int{14}},
+		"a set with only one after it": {watched().list(entry(3, "saved")), []int{14}},
+		"a set that was in hand":       {watched().list(entry(3, "saved")).both(Event{Op: Wrote, Step: 5}), []int{14}},
+		"a set that is marked":         {watched().both(Event{Op: Marked, Step: 3}).list(entry(3, "saved")), nil},
+		"a set that is marked late":    {watched().list(entry(3, "saved")).both(Event{Op: Marked, Step: 3}), []int{14}},
+		"a torn set":                   {watched().given("torn", 2), []int{3}},
+		"a mixed set":                  {watched().given("r", 2).edit(func(e *Event) { e.Digest = digest("s", 2) }), []int{3}},
+		"output that was not cut":      {watched().given("r", 2).edit(func(e *Event) { e.Error = "the track was too long" }), []int{3}},
+		"a saved set is missed":        {watched().list(entry(2, "saved")).given("r", 1), []int{1}},
+		"a durable set is missed":      {watched().list(entry(2, "durable")).harm(Wipe, "a", "b").given("r", 1), []int{4}},
 	} {
 		require.Equal(t, test.broken, test.s.broken(Defaults), name)
 	}

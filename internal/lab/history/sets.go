@@ -46,26 +46,29 @@ func (c *checker) checkSets() {
 	}
 }
 
-// checkSetsLeftBehind requires that every rank of a watched program had gone on to the next set, or had marked its part as done, when one was saved (promise 14).
-// The recording program neither renames its sets into place nor exits.
+// checkSetsLeftBehind requires that every rank of a watched program had begun two later sets, or had marked its part as done,
+// when one was saved (promise 14). The recording program has only a size as its check, and neither renames its sets nor exits.
 func (c *checker) checkSetsLeftBehind() {
-	begun := map[int]map[int64]Time{} // by rank and step, for the first time
-	for _, e := range slices.Backward(c.events[Wrote]) {
-		if begun[e.Rank] == nil {
-			begun[e.Rank] = map[int64]Time{}
+	left := map[int]map[int64]Time{} // by rank and step, for the first time
+	note := func(e *Event, step int64) {
+		if left[e.Rank] == nil {
+			left[e.Rank] = map[int64]Time{}
 		}
-		begun[e.Rank][e.Step] = e.Call
+		if at, ok := left[e.Rank][step]; !ok || e.Call < at {
+			left[e.Rank][step] = e.Call
+		}
+	}
+	for _, e := range c.events[Wrote] {
+		note(e, e.Step-2)
 	}
 	for _, e := range c.events[Marked] {
-		if at, ok := begun[e.Rank][e.Step+1]; begun[e.Rank] != nil && (!ok || e.Call < at) {
-			begun[e.Rank][e.Step+1] = e.Call
-		}
+		note(e, e.Step)
 	}
 	for _, k := range c.byID {
-		for _, rank := range slices.Sorted(maps.Keys(begun)) {
+		for _, rank := range slices.Sorted(maps.Keys(left)) {
 			// A lost checkpoint may be listed without its step.
-			if at, ok := begun[rank][k.step+1]; k.step > 0 && (!ok || c.before(k.saved, at)) {
-				c.fail(14, k.saved, "the set of step %d was saved as %d before rank %d had begun the next", k.step, k.id, rank)
+			if at, ok := left[rank][k.step]; k.step > 0 && (!ok || c.before(k.saved, at)) {
+				c.fail(14, k.saved, "the set of step %d was saved as %d before rank %d had begun two more", k.step, k.id, rank)
 				break
 			}
 		}
