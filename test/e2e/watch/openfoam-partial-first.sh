@@ -14,7 +14,7 @@ blockMesh >../setup.log 2>&1 || no_setup "blockMesh failed"
 cat > ../model.sh <<'M'
 if [ $KEDGE_LAUNCH = 1 ]; then
   sed -i 's/^endTime .*/endTime 0.2;/' system/controlDict; icoFoam >../solver.log
-  sh ../await "[0-9.]*"
+  [ -n "$CONTROL" ] || sh ../await "[0-9.]*"
   exit 1
 fi
 sed -i 's/^endTime .*/endTime 0.5;/' system/controlDict; exec icoFoam >../solver.log 2>&1
