@@ -18,7 +18,7 @@ Models that tested 0.5.0 showed 15 ways to lose a checkpoint that Kedge had said
 3. **The rule's checkpoints are never dropped for room.** When the disks are really full, new calls are skipped.
 4. **A kept checkpoint's copies go only with a `storework.Proof`.** That is a look at its directory which began after they ceased to be wanted. For a pin it is also a read of each file of which a node has a copy, and then another look. Retention, a shortage and the release of donors all ask for one. Whatever it finds makes the checkpoint insecure, and the existing repair writes the file again.
 
-One exception remains, and [only for diskless nodes](bugs/outage-drops-unlooked.md). In a real shortage while the store fails or hangs, the earlier look will do, so that saves go on. That never covers a pin, one that the rule names, or the checkpoint that a restore would take. Such a one takes [the drain's room](bugs/outage-after-pin-stops-saves.md), which the first version forgot.
+At first there was an exception: in a real shortage while the store failed or hung, the earlier look would do, so that saves went on. It has since gone [for disks](bugs/outage-drops-unlooked.md), and [for memory](bugs/diskless-outage-drops-unlooked.md). A checkpoint that waits takes [the drain's room](bugs/outage-after-pin-stops-saves.md), which the first version forgot.
 
 ## One copy is enough to wait with
 

@@ -266,7 +266,7 @@ func TestCopiesGoForRoomOnlyAfterALookAtTheStore(t *testing.T) {
 	}
 }
 
-func TestOnlyCopiesInMemoryGoIfTheStoreCannotBeLookedAt(t *testing.T) {
+func TestNoCopiesGoIfTheStoreCannotBeLookedAt(t *testing.T) {
 	for _, c := range []struct{ hangs, diskless bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		s, run := threeDrained(t)
 		if c.diskless {
@@ -285,12 +285,9 @@ func TestOnlyCopiesInMemoryGoIfTheStoreCannotBeLookedAt(t *testing.T) {
 			s.c.term.NoteStoreFailed(errors.New("it is down"))
 			s.pass(time.Second)
 		}
-		if c.diskless {
-			require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.obeyDrops())
-		} else {
-			s.pass(time.Minute)
-			require.Empty(t, s.obeyDrops())
-		}
+		require.Empty(t, s.obeyDrops())
+		s.pass(time.Minute)
+		require.Empty(t, s.obeyDrops())
 	}
 }
 

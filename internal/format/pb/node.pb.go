@@ -2029,10 +2029,12 @@ type Orders struct {
 	Neighbors    []*Peer  `protobuf:"bytes,31,rep,name=neighbors,proto3" json:"neighbors,omitempty"`              // in this node's own domain, best first: holders for what its sick disk cannot take
 	// Holdings that must stay even after the next checkpoint is saved. A diskless node takes
 	// no checkpoint that would, with these, leave it no room for a restore.
-	Lasting       []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
-	Thinned       []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`                           // holdings that stay only for their drain, and so give way to ranks that need their memory
-	Unproven      []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`                         // those of dispensable that give way to growing ranks only once the store's files have been checked
-	Bequeathed    []uint64 `protobuf:"fixed64,141,rep,packed,name=bequeathed,proto3" json:"bequeathed,omitempty"`                    // those of dispensable whose unproven copy is in another node's way
+	Lasting    []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
+	Thinned    []uint64 `protobuf:"fixed64,91,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`        // holdings that stay only for their drain, and so give way to ranks that need their memory
+	Unproven   []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`      // those of dispensable that give way to growing ranks only once the store's files have been checked
+	Bequeathed []uint64 `protobuf:"fixed64,141,rep,packed,name=bequeathed,proto3" json:"bequeathed,omitempty"` // those of dispensable whose last copy this node should keep in another's place
+	// Those of drop that the leader knew to be inherited. Any other that is has become so since, and stays, for another node may now count on it.
+	Disinherited  []uint64 `protobuf:"fixed64,220,rep,packed,name=disinherited,proto3" json:"disinherited,omitempty"`
 	Lossy         bool     `protobuf:"varint,142,opt,name=lossy,proto3" json:"lossy,omitempty"`                                      // some node or domain is sick for losing packets
 	LargestBundle int64    `protobuf:"varint,150,opt,name=largest_bundle,json=largestBundle,proto3" json:"largest_bundle,omitempty"` // for a diskless spare, which keeps room to restore it
 	RoomComes     bool     `protobuf:"varint,34,opt,name=room_comes,json=roomComes,proto3" json:"room_comes,omitempty"`              // copies in memory wait only for a look at the store, so a diskless node needs no new buffers
@@ -2208,6 +2210,13 @@ func (x *Orders) GetUnproven() []uint64 {
 func (x *Orders) GetBequeathed() []uint64 {
 	if x != nil {
 		return x.Bequeathed
+	}
+	return nil
+}
+
+func (x *Orders) GetDisinherited() []uint64 {
+	if x != nil {
+		return x.Disinherited
 	}
 	return nil
 }
@@ -3222,7 +3231,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\x8b\x06\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xb0\x06\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -3249,7 +3258,8 @@ const file_node_proto_rawDesc = "" +
 	"\bunproven\x18! \x03(\x06R\bunproven\x12\x1f\n" +
 	"\n" +
 	"bequeathed\x18\x8d\x01 \x03(\x06R\n" +
-	"bequeathed\x12\x15\n" +
+	"bequeathed\x12#\n" +
+	"\fdisinherited\x18\xdc\x01 \x03(\x06R\fdisinherited\x12\x15\n" +
 	"\x05lossy\x18\x8e\x01 \x01(\bR\x05lossy\x12&\n" +
 	"\x0elargest_bundle\x18\x96\x01 \x01(\x03R\rlargestBundle\x12\x1d\n" +
 	"\n" +

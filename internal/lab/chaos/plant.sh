@@ -77,7 +77,7 @@ plant rooms-leak smooth-tight 7 internal/node/tier/scratch.go 's/rooms.free = ap
 plant output-not-cut outputs 15 client/c/outputs/rewind.c 's/append_version(&p, version, 0, mark.bytes, to)/append_version(\&p, version, 0, version ? mark.bytes : lseek(from, 0, SEEK_END), to)/'
 plant output-begun-anew outputs 15 client/c/outputs/versions.c 's/b->t.mark.bytes > 0 ? kdg_copy_marked/b->t.earlier.count == 0 ? kdg_copy_marked/'
 plant one-copy-listed diskless-tight 8 internal/control/coordinator/confirm/reportable.go 's/ && !k.SingleCopy()//'
-plant kept-has-one-copy diskless-repair "the checkpoint to outlast" internal/control/coordinator/copies/health.go 's/pared || k.SingleCopy()/pared || k.Saved()/'
+plant kept-has-one-copy diskless-repair "the checkpoint to outlast" internal/control/coordinator/copies/health.go 's/Pared || k.SingleCopy()/Pared || k.Saved()/'
 plant sick-rack-kept grey-loss-5 "the job stayed" internal/launch/supervisor/sick.go 's/if len(groups) == 0 {/if true {/'
 plant sick-rack-replaced-one-by-one grey-loss-5-large-rack "relaunches for the sickness" internal/launch/supervisor/sick.go 's/append(names, group...)/append(names, group[:min(1, len(group))]...)/'
 exit $missed

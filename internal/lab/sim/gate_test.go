@@ -15,15 +15,18 @@ func (w *world) noteBereft(d *pb.DurableEntry, key string) {
 	w.bereft[key] = !f.passed && !d.PassedOver && w.newer(f) == 0
 }
 
-// checkLastCopy holds an order to drop a copy of a kept checkpoint to what the store really has. Nodes with little memory may be in a shortage, in which an earlier look will do.
+// checkLastCopy holds an order to drop a copy of a kept checkpoint to what the store really has. Nodes with little memory may be left with one copy.
 func checkLastCopy(w *world, l *leader, n *node, bundle uint64) {
 	cat := l.group.cat
 	elsewhere := l.domains(func(up *pb.Up) bool { return up != l.heard[n] && holds(&pb.Bundle{Id: bundle}, false)(up) })
-	tight := slices.ContainsFunc(w.nodes, func(n *node) bool { return n.room > 0 })
+	enough := int(w.settings.Copies)
+	if n.room > 0 {
+		enough = 1
+	}
 	for _, k := range cat.Checkpoints {
 		id := k.Record.Id
 		position := slices.IndexFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return b.Id == bundle })
-		if position < 0 || !k.Durable() || id <= cat.Released || elsewhere >= int(w.settings.Copies) || tight && !cat.Pinned(id) {
+		if position < 0 || !k.Durable() || id <= cat.Released || elsewhere >= enough {
 			continue
 		}
 		if key := ledger.BundleKey(k.Dir, position, bundle); w.bereft[key] && w.files[key] == nil {

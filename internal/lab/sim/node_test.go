@@ -21,6 +21,7 @@ type bundleCopy struct {
 	seq     uint64
 	synced  bool
 	corrupt bool
+	heir    bool // see pb.Holding.Inherited
 }
 
 type disk struct {
@@ -214,10 +215,19 @@ func (w *world) obey(n *node, down *pb.Down) {
 		delete(n.records, id)
 	}
 	for _, id := range down.Orders.Drop {
+		if n.copies[id].heir && !slices.Contains(down.Orders.Disinherited, id) {
+			continue
+		}
 		checkDrop(w, n, id)
 		spare := slices.ContainsFunc(w.facts, func(f *fact) bool { return f.call == w.callOf[id] && (f.id <= w.released || w.spare(n, f, id)) })
 		if delete(n.copies, id); spare {
 			w.excuse() // faults may have taken the copies that stay, since the order was sent
+		}
+	}
+	for _, id := range down.Orders.Bequeathed {
+		if c, has := n.copies[id]; has {
+			c.heir = true
+			n.copies[id] = c
 		}
 	}
 	n.damage = slices.DeleteFunc(n.damage, func(d *pb.Damage) bool { return d.Serial <= down.Orders.DamageSeen })
@@ -240,7 +250,7 @@ func (w *world) report(n *node) *pb.Up {
 		if c.synced || n.diskless {
 			w.settled[copyOn{n.name, id}] = n.domain
 		}
-		report.Holdings = append(report.Holdings, &pb.Holding{Bundle: id, Root: c.bundle.Root, Run: c.run, Seq: c.seq, Synced: c.synced, Lent: lent(n, c)})
+		report.Holdings = append(report.Holdings, &pb.Holding{Bundle: id, Root: c.bundle.Root, Run: c.run, Seq: c.seq, Synced: c.synced, Lent: lent(n, c), Inherited: c.heir})
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.tasks)) {
 		report.Tasks = append(report.Tasks, n.tasks[id])
@@ -336,7 +346,7 @@ func (w *world) runTask(n *node, t *pb.Task) *pb.TaskReport {
 		case t.Kind == pb.Task_FETCH && n.copies[c.bundle.Id].bundle == nil && !n.fits(len(n.copies)+1, stateBytes):
 			report.Error, report.NoRoom = "no memory", true
 		case t.Kind == pb.Task_FETCH:
-			c.synced = !n.diskless
+			c.synced, c.heir = !n.diskless, n.copies[c.bundle.Id].heir
 			n.copies[c.bundle.Id] = *c
 		case !w.reachesStore(n) || w.flaky() || w.readOnly && t.Kind == pb.Task_DRAIN:
 			report.Error = errStore.Error()

@@ -102,6 +102,11 @@ plant slow-network-blamed control/fitness/survey.go 's/standsOut = 4/standsOut =
 plant sick-leader-stays control/coordinator/rest.go 's/!c.fleet.Standing(self).MustYield()/true/'
 plant sick-voters-stay control/coordinator/roles/voters.go 's/ro.electable(count)/ro.fleet.Live()/'
 plant sick-partners-stay control/coordinator/roles/partners.go 's/len(well) < len(nodes)/false/; s/ || unfit(p)//'
+plant home-forgotten control/coordinator/copies/homes.go 's/len(strayed) == 0/true/' TestALostNodesWaitingCopyMovesToTheNodeThatHasReplacedIt
+plant heir-presumed control/coordinator/copies/care.go 's/return h.Inherited && /return h.Node != copy.Node \&\& /' TestALostNodesWaitingCopyMovesToTheNodeThatHasReplacedIt
+
+simulation=TestLittleMemoryCostsOnlyTime
+plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.kept.Pins(id))/& || g.co.shed[id] \&\& !g.soon(d)/'
 
 simulation=TestHandOvers
 plant donors-count control/coordinator/copies/copies.go 's/if !c.cat.HasDonors() {/if true {/'

@@ -165,7 +165,9 @@ func (set *Set) list(h *Holding) *pb.Holding {
 // Obey follows the board's orders. The caller holds its lock.
 func (set *Set) Obey() {
 	for _, id := range set.Orders.Drop {
-		set.Drop(id)
+		if h := set.all[id]; h != nil && (!h.inherited || slices.Contains(set.Orders.Disinherited, id)) {
+			set.Drop(id)
+		}
 	}
 	set.Pool.ExpectRestore(set.Orders.LargestBundle)
 	set.dropStored()

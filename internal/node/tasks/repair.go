@@ -46,7 +46,7 @@ func (t *task) fetch(ctx context.Context) (err error) {
 	}
 	r.Workers = t.set.Sched.Width(x.Bytes())
 	err = r.Read(ctx, &restore.Order{Refs: x.Refs(), Sealed: func(ref bundle.Ref, chunk bundle.Sealed) error {
-		return in.Copy(ctx, x, ref, chunk)
+		return in.CopyPacked(ctx, x, ref, chunk)
 	}})
 	if err != nil {
 		return err

@@ -107,6 +107,9 @@ func (d Dispensable) Order(down *pb.Down) {
 	switch it := d.item.(type) {
 	case Copy:
 		down.Orders.Drop = append(down.Orders.Drop, it.Holding.Bundle)
+		if it.Holding.Inherited {
+			down.Orders.Disinherited = append(down.Orders.Disinherited, it.Holding.Bundle)
+		}
 	case Cached:
 		down.Orders.Dispensable = append(down.Orders.Dispensable, it.Holding.Bundle)
 	case Donated:

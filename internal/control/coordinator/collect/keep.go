@@ -75,7 +75,7 @@ func (co *Collector) Explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
 	if i := slices.Index(info.KeptFor, "pinned"); i >= 0 && !info.Pinned {
 		info.KeptFor[i], info.PinNote = "until a command has taken effect", ""
 	}
-	if co.gate.cheap(k) { // it is durable, and its copies are on their way out
+	if co.gate.waits(k.Record.Id) { // it is durable, and its copies are on their way out
 		info.BundlesShort = 0
 	}
 	if len(info.KeptFor) == 0 {

@@ -8,16 +8,17 @@ import (
 )
 
 // Care says how the nodes keep a durable checkpoint whose last copies go only once the store's files have been checked.
-type Care int
+type Care struct {
+	// Guarded keeps the last copy even from ranks that need its memory.
+	Guarded bool
+	// Pared has the nodes drop all but the last at once.
+	Pared bool
+	// Checked has them drop those that are in the ranks' way.
+	Checked bool
+}
 
-const (
-	// Guarded lets a node that needs the memory drop any copy but the last.
-	Guarded Care = iota + 1
-	// Pared has them drop all but the last at once.
-	Pared
-	// Checked is Guarded, and has them drop those that are in the way.
-	Checked
-)
+// yields reports whether a copy that is in the ranks' way goes, though it may be the last.
+func (care Care) yields() bool { return care.Checked || care.Pared && !care.Guarded }
 
 // SetCare takes in which checkpoints need it.
 func (c *Copies) SetCare(care map[uint64]Care) {
@@ -40,12 +41,17 @@ func (c *Copies) lastInMemory(n *fleet.Node, k *pb.Checkpoint, b *pb.Bundle) boo
 	return n.Hello().Diskless && !slices.ContainsFunc(c.Holders(b), onDisk) && !c.secondCopy(n, k, b)
 }
 
-// IsBequeathed reports whether n should keep the last copy of a bundle, since it is in another node's way.
+// IsBequeathed reports whether n should keep the last copy of a bundle, since it is in another node's way, or n is its home.
 func (c *Copies) IsBequeathed(n *fleet.Node, bundle uint64) bool {
-	return n.Hello().Diskless && slices.ContainsFunc(c.copies[bundle], func(h Held) bool { return h.Node != n && h.InTheWay && !h.Inherited })
+	if c.homeAt[Place{Bundle: bundle, Node: n.Name()}] > 0 {
+		return true
+	}
+	inTheWay := func(h Held) bool { return h.Node != n && h.InTheWay && !h.Inherited }
+	return n.Hello().Diskless && !c.IsLast(n, bundle) && slices.ContainsFunc(c.copies[bundle], inTheWay)
 }
 
-// hasHeir reports whether another node has said that it keeps b in place of this copy. An heir has none itself, so no two drops can cross.
+// hasHeir reports whether another node has said that it keeps b in place of this copy.
+// An heir has none itself, and ignores an order to drop that was given before it said so. So no two drops can cross.
 func (c *Copies) hasHeir(copy Held, b *pb.Bundle) bool {
 	return !copy.Inherited && slices.ContainsFunc(c.OwnHolders(b), func(h Held) bool { return h.Inherited && !c.IsDamaged(b.Id, h.Node.Name()) })
 }

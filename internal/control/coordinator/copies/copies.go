@@ -57,7 +57,10 @@ type Copies struct {
 func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles) *Copies {
 	c := &Copies{cat: tm.Catalog(), term: tm, fleet: fl, roles: ro}
 	c.copies, c.damaged, c.rotten, c.movedBundles = map[uint64][]Held{}, map[Place]string{}, map[uint64][]string{}, map[uint64]bool{}
-	c.survey = survey{listed: listing{}, findings: map[uint64]*finding{}, committed: map[uint64][]use{}, surplusAt: map[Place]int{}, lastAt: map[Place]int{}, due: map[uint64]bool{}, relist: true}
+	c.survey = survey{
+		listed: listing{}, findings: map[uint64]*finding{}, committed: map[uint64][]use{}, due: map[uint64]bool{}, relist: true,
+		surplusAt: map[Place]int{}, lastAt: map[Place]int{}, homeAt: map[Place]int{},
+	}
 	c.staying, c.needed, c.seemedLost = listing{}, map[uint64]int{}, map[uint64]bool{}
 	c.term.Watch(c.follow)
 	return c

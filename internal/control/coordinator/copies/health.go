@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -15,8 +16,16 @@ type Health struct {
 	unsynced    int   // with a copy that has yet to reach its node's disk
 	held        int   // with a live copy that is no donor's
 	inTheWay    int   // with a copy whose memory its node needs
+	freesRoom   bool
+	moves       []Move
 	bytes       int64
 }
+
+// Moves returns the copies that have yet to be fetched to their homes.
+func (h *Health) Moves() []Move { return h.moves }
+
+// FreesRoom reports whether some node is about to give up a copy, at once or when that has moved.
+func (h *Health) FreesRoom() bool { return h.freesRoom }
 
 // Short returns the positions of the bundles that have a live copy, but too few good ones.
 func (h *Health) Short() []int { return h.short }
@@ -53,18 +62,17 @@ func (c *Copies) HealthOf(k *pb.Checkpoint) *Health {
 // examine looks at every copy of k.
 func (c *Copies) examine(k *pb.Checkpoint) *finding {
 	f, care := &finding{}, c.care[k.Record.Id]
-	pared := care == Pared && catalog.Secure(k)
+	care.Pared = care.Pared && catalog.Secure(k)
+	var homes map[uint64]*fleet.Node
+	if care.Pared {
+		homes = c.homes(k)
+	}
 	c.examined += len(k.Record.Bundles)
 	for i, b := range k.Record.Bundles {
 		f.bytes += b.Bytes
-		for _, copy := range c.copies[b.Id] {
-			at, single := Place{Bundle: b.Id, Node: copy.Node.Name()}, pared || k.SingleCopy() && copy.Node.Hello().Diskless
-			extra := single && c.secondCopy(copy.Node, k, b) || !pared && !k.SingleCopy() && c.surplus(copy.Node, c.newestUse(b.Id))
-			if copy.InTheWay && (care == Checked || c.hasHeir(copy, b)) || extra && !copy.Inherited {
-				f.surplus = append(f.surplus, at)
-			} else if care != 0 && c.lastInMemory(copy.Node, k, b) {
-				f.last = append(f.last, at)
-			}
+		home := homes[b.Id]
+		if c.examineCopies(f, k, b, care, home); home != nil && !c.holds(home, b) {
+			f.moves = append(f.moves, Move{i, home})
 		}
 		if slices.ContainsFunc(c.copies[b.Id], func(h Held) bool { return h.InTheWay }) {
 			f.inTheWay++
@@ -85,11 +93,36 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 		}
 		if !live && (!Written(k, i) || catalog.IsBad(k, i)) || c.IsRotten(k, i) {
 			f.unreachable++
-		} else if live && !k.Lost() && !k.SingleCopy() && !pared && !redundant && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {
+		} else if live && !k.Lost() && !k.SingleCopy() && !care.Pared && !redundant && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {
 			f.short = append(f.short, i)
 		}
 	}
+	f.freesRoom = len(f.surplus)+len(homes) > 0
 	return f
+}
+
+// examineCopies finds which copies of b are one too many, and which have to stay. home may be nil.
+func (c *Copies) examineCopies(f *finding, k *pb.Checkpoint, b *pb.Bundle, care Care, home *fleet.Node) {
+	extra := func(n *fleet.Node) bool {
+		if care.Pared || k.SingleCopy() && n.Hello().Diskless {
+			return c.secondCopy(n, k, b)
+		}
+		return !k.SingleCopy() && c.surplus(n, c.newestUse(b.Id))
+	}
+	for _, h := range c.copies[b.Id] {
+		at := Place{Bundle: b.Id, Node: h.Node.Name()}
+		handedOn := (h.InTheWay || care.Pared) && c.hasHeir(h, b)
+		switch {
+		case handedOn, h.InTheWay && care.yields():
+			f.surplus = append(f.surplus, at)
+		case h.Node == home:
+			f.atHome = append(f.atHome, at)
+		case !h.Inherited && extra(h.Node):
+			f.surplus = append(f.surplus, at)
+		case care.Guarded && c.lastInMemory(h.Node, k, b):
+			f.last = append(f.last, at)
+		}
+	}
 }
 
 // Whole reports whether every bundle of k can be read now.

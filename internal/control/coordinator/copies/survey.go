@@ -16,6 +16,7 @@ type survey struct {
 	committed map[uint64][]use    // by bundle, the newest checkpoint's last
 	surplusAt map[Place]int       // how many checkpoints find that copy one too many
 	lastAt    map[Place]int       // and how many find it their last
+	homeAt    map[Place]int       // and how many want its node to inherit it
 	care      map[uint64]Care     // by checkpoint
 	basis     basis
 	examined  int
@@ -28,7 +29,7 @@ type survey struct {
 // finding is how one checkpoint stands.
 type finding struct {
 	Health
-	surplus, last []Place
+	surplus, last, atHome []Place
 }
 
 // use is a bundle as one checkpoint has it. A rollback shares its source's.
@@ -117,6 +118,7 @@ func (c *Copies) Survey() {
 	if c.relist {
 		c.relist = false
 		c.listed.update(c.cat, func(uint64) bool { return true }, c.unlist, c.list)
+		c.lookAgainAtPared()
 	}
 	if now := (basis{len(c.fleet.All()), len(c.damaged), c.roles.NoRoomForPartners(), c.cat.HasDonors()}); c.stale || now != c.basis {
 		c.stale, c.basis = false, now
@@ -134,6 +136,7 @@ func (c *Copies) Survey() {
 		c.findings[id] = c.examine(c.cat.Find(id))
 		c.mark(c.surplusAt, c.findings[id].surplus)
 		c.mark(c.lastAt, c.findings[id].last)
+		c.mark(c.homeAt, c.findings[id].atHome)
 	}
 	clear(c.due)
 }
@@ -142,6 +145,7 @@ func (c *Copies) dropFinding(id uint64) {
 	if f := c.findings[id]; f != nil {
 		c.unmark(c.surplusAt, f.surplus)
 		c.unmark(c.lastAt, f.last)
+		c.unmark(c.homeAt, f.atHome)
 		delete(c.findings, id)
 	}
 }

@@ -15,7 +15,8 @@ func (se *Sender) judgeCopy(n *fleet.Node, h *pb.Holding, down *pb.Down) {
 	} else if leave, ok := se.collector.Dispensable(collect.Cached{Holding: h}); ok {
 		if leave.Order(down); se.copies.IsLast(n, h.Bundle) {
 			down.Orders.Unproven = append(down.Orders.Unproven, h.Bundle)
-		} else if se.copies.IsBequeathed(n, h.Bundle) {
+		}
+		if se.copies.IsBequeathed(n, h.Bundle) {
 			down.Orders.Bequeathed = append(down.Orders.Bequeathed, h.Bundle)
 		}
 	} else if leave, ok := se.collector.Dispensable(collect.SingleCopy{Holding: h}); ok {
