@@ -1,10 +1,10 @@
-# Diskless nodes give up a newer checkpoint for memory
+# Diskless nodes gave up a newer checkpoint for memory
 
-Script: `test/privileged/copies/diskless-room-drops-unheard-save.sh`. Promise 7 admits it, and a model showed it on the real programs. It is open.
+Script: `test/privileged/copies/diskless-room-drops-unheard-save.sh`. Promise 7 admitted it, and a model showed it on the real programs.
 
 **How it shows.** All 16 nodes that keep step 16's record stand still for longer than `--restore-wait`. The job resumes from step 10 on the others, and two calls are skipped for memory. The leader then passes over whatever the unknown copies may be of. The run ends before it saves, and once the nodes are back, the job goes on from step 10.
 
-**What was tried.** On disks, such copies [now always stay](room-drops-unheard-save.md), since a save through the store needs no disk. It does need memory.
+**What was tried first.** On disks, such copies [now always stay](room-drops-unheard-save.md), since a save through the store needs no disk. It does need memory.
 
 Two changes to `spareUnknown` were built for diskless nodes, and undone.
 
@@ -15,4 +15,17 @@ Two changes to `spareUnknown` were built for diskless nodes, and undone.
 
 The first stops a job's saves for good. The second deletes parts of a committed checkpoint with no word in the store log, against promise 11, and mostly loses it anyway.
 
-**Why it stays.** Without the record, those copies look like those of a call that was never committed, or of a diskless drain, which has no record either. Any crash leaves such copies, and its dead nodes never return. To keep them would stop that job for good.
+Without the record, those copies look like those of a call that was never committed, or of a diskless drain, which has no record either. Frozen record holders look like dead ones, so no leader can decide.
+
+**Fix.** The first change was right, but had no way out. Copies that nothing accounts for now go only after a newer save, or for room after the operator's `kedge rollback` in this epoch. The event of the shortage names that command, and so does the error of a restore that finds no memory. The same rule now holds for [what `--pin-newer` may have pinned](late-holder-drops-pin-to-be.md), which used to go as a last resort. One function, `giveUpUnknown`, decides both. Only the last rollback counts, or an earlier plain one would give up the pins of a later.
+
+| The record holders are dead, and the ranks are | Result |
+|---|---|
+| spread evenly (`record-holders-gone-even-load.sh`) | All six calls were saved. |
+| eight to a node that had one (`record-holders-gone-crowded.sh`) | No call was saved until the rollback. |
+
+A diskless node takes no copy that would leave it too little memory to restore its own ranks, and a save through the store needs no more than that. So the refusal takes both faults: all 16 record holders are away, and nodes get more ranks than they had.
+
+**Not built: writing such copies to the store.** That would end the refusal with no person. But a bundle's key in the store has its checkpoint's ID and its position, and only the absent record has those. The files would need a directory of their own, which the log, the sweep, `kedge recover`, `kedge verify` and a record that comes late must all know of. It would be a second kind of stored checkpoint, with its own rule for deletion, for the sake of a refusal that loses nothing.
+
+**Tests.** The three scripts, and `unknown_test.go`. Two tests that demanded the drop now demand the opposite until a rollback. The simulation no longer accepts a gap for room over a checkpoint that nothing has passed over. Its clusters are too small to have a copy without its record, so the planted bugs are caught by the stories.

@@ -6,6 +6,6 @@ Script: `test/privileged/copies/late-holder-drops-pin-to-be.sh`. A model found i
 
 **Cause.** A rollback with no agents pins whatever turns up later. But once the job had saved again, copies with no record were strays.
 
-**Fix.** After a rollback that was to pin an earlier epoch's work, copies of unknown runs stay. They go with `kedge clean`, or when a save finds no room and nothing else is left to give up, with an event. To keep them even then was weighed: a crash's leftovers look just the same, and could stop all saving for good.
+**Fix.** After a rollback that was to pin an earlier epoch's work, copies of unknown runs stay. They go with `kedge clean`, or when a save finds no room and nothing else is left to give up, with an event. To keep them even then was weighed: a crash's leftovers look just the same, and could stop all saving for good. They are [now kept even then](diskless-room-drops-unheard-save.md), since most leftovers [can be told apart](pin-newer-keeps-garbage.md).
 
 **Cost.** Such leftovers take room on the nodes until then.

@@ -177,6 +177,8 @@ func (c editor) upkeep(change *pb.Upkeep) {
 		c.resume(op.Resumed)
 	case *pb.Upkeep_GiveUpUnfinished:
 		c.giveUpUnfinished()
+	case *pb.Upkeep_UnknownPins:
+		c.Next.UnknownPins, c.NextChanged = op.UnknownPins, true
 	case *pb.Upkeep_Thin:
 		c.cat().Find(op.Thin).Health.Thinned = true
 	case *pb.Upkeep_Unthin:

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -125,13 +124,6 @@ func (c Catalog) leftToPin(k *pb.Checkpoint) bool {
 // descends reports whether a job with these gaps descends from checkpoint id.
 func descends(gaps []*pb.Gap, id uint64) bool {
 	return !InGap(gaps, id) || (&pb.Ledger{Gaps: gaps}).Rejoined()(id)
-}
-
-// PinsUnknown reports whether a rollback was to pin what it left, and the nodes have not been cleaned since. They may have copies of that, and no record.
-func (c History) PinsUnknown() bool {
-	return slices.ContainsFunc(c.Next.Gaps, func(g *pb.Gap) bool {
-		return g.Pins && g.Before > max(c.Released, c.Next.ResetAt) && ledger.MaySpanEpochs(g.After, g.Before)
-	})
 }
 
 // Abandoned returns a test for the checkpoints that were passed over, and from which the job does not descend.

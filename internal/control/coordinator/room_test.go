@@ -104,24 +104,6 @@ func TestCopiesOfWhichOnlyAnEarlierAllocationKnowsStayUntilTheJobSaves(t *testin
 	require.Equal(t, []uint64{unknown}, s.obeyDrops())
 }
 
-func TestUnknownCopiesGoForRoomOnlyOnceTheStoreLogHasPassedThemOver(t *testing.T) {
-	s, unknown := overlap(t)
-	s.loseDisks()
-	run, _ := s.resume("run2")
-	s.capture(run, partnersAreFull)
-	s.pass(time.Minute)
-	require.Empty(t, s.obeyDrops(), "the next call tries the store first")
-	require.True(t, s.sent["a"].Orders.PastDisk)
-	s.storeDown = true
-	s.capture(run, partnersAreFull)
-	s.pass(time.Minute)
-	require.Empty(t, s.obeyDrops())
-	s.storeDown = false
-	s.lead(s.c.cat)
-	s.pass(time.Minute)
-	require.Equal(t, []uint64{unknown}, s.obeyDrops())
-}
-
 func TestUnknownCopiesOnDisksNeverGoForRoom(t *testing.T) {
 	s, _ := overlap(t)
 	run, _ := s.resume("run2")

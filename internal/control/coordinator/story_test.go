@@ -381,7 +381,7 @@ func TestARestoreWaitsForNodesThatMayKnowOfANewerCheckpoint(t *testing.T) {
 	require.EqualValues(t, 1, s.c.cat.Round(0).GetChoice().GetStep())
 }
 
-func TestCopiesThatAnAbsentNodeMayVouchForStayUntilTheirRoomIsNeeded(t *testing.T) {
+func TestCopiesThatAnAbsentNodeMayVouchForStayThoughTheirRoomIsNeeded(t *testing.T) {
 	s, _ := slowSaves(t)
 	s.claim("first", "a")
 	s.loseDisks()
@@ -392,9 +392,11 @@ func TestCopiesThatAnAbsentNodeMayVouchForStayUntilTheirRoomIsNeeded(t *testing.
 	run.Attempts = []*pb.AttemptReport{{Seq: 1, Skip: &pb.Skip{Cause: "disk", Shortage: pb.Skip_DISK}}}
 	s.pass(10 * time.Second)
 	require.Empty(t, s.sent["a"].Orders.Drop, "the next call tries the store first")
-	s.capture(run, partnersAreFull)
-	s.pass(10 * time.Second)
-	require.Equal(t, []uint64{7}, s.sent["a"].Orders.Drop)
+	for range 4 {
+		s.capture(run, partnersAreFull)
+		s.pass(10 * time.Second)
+		require.Empty(t, s.sent["a"].Orders.Drop)
+	}
 }
 
 func TestASkipThatDroppingThemWouldNotPreventFreesNoCopiesInDoubt(t *testing.T) {

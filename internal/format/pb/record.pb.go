@@ -1797,6 +1797,7 @@ type Ledger struct {
 	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                           // the last few that this log has had, oldest first; an empty one says that it had none before those
 	Recovered        *Gap                   `protobuf:"bytes,180,opt,name=recovered,proto3" json:"recovered,omitempty"`                                    // `kedge recover` has run, and a lost part of the log may have pinned any checkpoint in this range
 	EarlierResetAt   uint64                 `protobuf:"varint,181,opt,name=earlier_reset_at,json=earlierResetAt,proto3" json:"earlier_reset_at,omitempty"` // reset_at, as it was before the job that the last reset ended; absent up to release 0.5.0
+	UnknownPins      *UnknownPins           `protobuf:"bytes,220,opt,name=unknown_pins,json=unknownPins,proto3" json:"unknown_pins,omitempty"`             // absent up to release 0.6.0
 	Patrol           *Patrol                `protobuf:"bytes,70,opt,name=patrol,proto3" json:"patrol,omitempty"`
 	Timesheet        *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                           // the lease of the epoch may have a later one; absent up to release 0.4.0
 	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"`                             // set while one is under way
@@ -2145,6 +2146,13 @@ func (x *Ledger) GetEarlierResetAt() uint64 {
 	return 0
 }
 
+func (x *Ledger) GetUnknownPins() *UnknownPins {
+	if x != nil {
+		return x.UnknownPins
+	}
+	return nil
+}
+
 func (x *Ledger) GetPatrol() *Patrol {
 	if x != nil {
 		return x.Patrol
@@ -2187,6 +2195,67 @@ func (x *Ledger) GetVacant() bool {
 	return false
 }
 
+// UnknownPins narrows down which copies with no record may be of checkpoints that a rollback was to pin.
+type UnknownPins struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settled       []uint64               `protobuf:"varint,1,rep,packed,name=settled,proto3" json:"settled,omitempty"` // rollbacks that have left no such checkpoint, or whose copies the operator has given up
+	Rollback      uint64                 `protobuf:"varint,2,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	LaterRuns     []string               `protobuf:"bytes,3,rep,name=later_runs,json=laterRuns,proto3" json:"later_runs,omitempty"` // the last few that began after that one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnknownPins) Reset() {
+	*x = UnknownPins{}
+	mi := &file_record_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnknownPins) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnknownPins) ProtoMessage() {}
+
+func (x *UnknownPins) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnknownPins.ProtoReflect.Descriptor instead.
+func (*UnknownPins) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *UnknownPins) GetSettled() []uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+func (x *UnknownPins) GetRollback() uint64 {
+	if x != nil {
+		return x.Rollback
+	}
+	return 0
+}
+
+func (x *UnknownPins) GetLaterRuns() []string {
+	if x != nil {
+		return x.LaterRuns
+	}
+	return nil
+}
+
 // Handover says that agents of other allocations may still have checkpoints which the job needs.
 type Handover struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2200,7 +2269,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2281,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2294,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Handover) GetDonors() []string {
@@ -2272,7 +2341,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2353,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2366,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -2521,7 +2590,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xd8\f\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\x90\r\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2578,13 +2647,19 @@ const file_record_proto_rawDesc = "" +
 	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12)\n" +
 	"\trecovered\x18\xb4\x01 \x01(\v2\n" +
 	".kedge.GapR\trecovered\x12)\n" +
-	"\x10earlier_reset_at\x18\xb5\x01 \x01(\x04R\x0eearlierResetAt\x12%\n" +
+	"\x10earlier_reset_at\x18\xb5\x01 \x01(\x04R\x0eearlierResetAt\x126\n" +
+	"\funknown_pins\x18\xdc\x01 \x01(\v2\x12.kedge.UnknownPinsR\vunknownPins\x12%\n" +
 	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12/\n" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12,\n" +
 	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12$\n" +
 	"\rmissed_donors\x18\x8d\x01 \x03(\tR\fmissedDonors\x12\x15\n" +
 	"\x05halts\x18\xbe\x01 \x01(\x04R\x05halts\x12\x16\n" +
-	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01\"h\n" +
+	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01\"b\n" +
+	"\vUnknownPins\x12\x18\n" +
+	"\asettled\x18\x01 \x03(\x04R\asettled\x12\x1a\n" +
+	"\brollback\x18\x02 \x01(\x04R\brollback\x12\x1d\n" +
+	"\n" +
+	"later_runs\x18\x03 \x03(\tR\tlaterRuns\"h\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x04R\x06newest\x12\x12\n" +
@@ -2613,7 +2688,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
@@ -2634,10 +2709,11 @@ var file_record_proto_goTypes = []any{
 	(*Epoch)(nil),        // 16: kedge.Epoch
 	(*Patrol)(nil),       // 17: kedge.Patrol
 	(*Ledger)(nil),       // 18: kedge.Ledger
-	(*Handover)(nil),     // 19: kedge.Handover
-	(*Lease)(nil),        // 20: kedge.Lease
-	(*Atlas)(nil),        // 21: kedge.Atlas
-	(*Timesheet)(nil),    // 22: kedge.Timesheet
+	(*UnknownPins)(nil),  // 19: kedge.UnknownPins
+	(*Handover)(nil),     // 20: kedge.Handover
+	(*Lease)(nil),        // 21: kedge.Lease
+	(*Atlas)(nil),        // 22: kedge.Atlas
+	(*Timesheet)(nil),    // 23: kedge.Timesheet
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
@@ -2652,7 +2728,7 @@ var file_record_proto_depIdxs = []int32{
 	11, // 9: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
 	12, // 10: kedge.Record.missed_pins:type_name -> kedge.MissedPin
 	3,  // 11: kedge.Record.versions:type_name -> kedge.Versions
-	21, // 12: kedge.Record.atlas:type_name -> kedge.Atlas
+	22, // 12: kedge.Record.atlas:type_name -> kedge.Atlas
 	4,  // 13: kedge.Record.floats:type_name -> kedge.Floats
 	5,  // 14: kedge.Record.blow_ups:type_name -> kedge.BlowUp
 	6,  // 15: kedge.Record.holds:type_name -> kedge.Hold
@@ -2671,15 +2747,16 @@ var file_record_proto_depIdxs = []int32{
 	15, // 28: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
 	16, // 29: kedge.Ledger.epochs:type_name -> kedge.Epoch
 	10, // 30: kedge.Ledger.recovered:type_name -> kedge.Gap
-	17, // 31: kedge.Ledger.patrol:type_name -> kedge.Patrol
-	22, // 32: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
-	19, // 33: kedge.Ledger.handover:type_name -> kedge.Handover
-	22, // 34: kedge.Lease.timesheet:type_name -> kedge.Timesheet
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	19, // 31: kedge.Ledger.unknown_pins:type_name -> kedge.UnknownPins
+	17, // 32: kedge.Ledger.patrol:type_name -> kedge.Patrol
+	23, // 33: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
+	20, // 34: kedge.Ledger.handover:type_name -> kedge.Handover
+	23, // 35: kedge.Lease.timesheet:type_name -> kedge.Timesheet
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2696,7 +2773,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

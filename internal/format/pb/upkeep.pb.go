@@ -39,6 +39,7 @@ type Upkeep struct {
 	//	*Upkeep_Mended
 	//	*Upkeep_Patrolled
 	//	*Upkeep_GiveUpUnfinished
+	//	*Upkeep_UnknownPins
 	//	*Upkeep_Thin
 	//	*Upkeep_Unthin
 	//	*Upkeep_GiveUp
@@ -193,6 +194,15 @@ func (x *Upkeep) GetGiveUpUnfinished() bool {
 	return false
 }
 
+func (x *Upkeep) GetUnknownPins() *UnknownPins {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_UnknownPins); ok {
+			return x.UnknownPins
+		}
+	}
+	return nil
+}
+
 func (x *Upkeep) GetThin() uint64 {
 	if x != nil {
 		if x, ok := x.Op.(*Upkeep_Thin); ok {
@@ -281,6 +291,10 @@ type Upkeep_GiveUpUnfinished struct {
 	GiveUpUnfinished bool `protobuf:"varint,11,opt,name=give_up_unfinished,json=giveUpUnfinished,proto3,oneof"` // the directories of earlier epochs' drains, for their room
 }
 
+type Upkeep_UnknownPins struct {
+	UnknownPins *UnknownPins `protobuf:"bytes,220,opt,name=unknown_pins,json=unknownPins,proto3,oneof"`
+}
+
 type Upkeep_Thin struct {
 	Thin uint64 `protobuf:"varint,90,opt,name=thin,proto3,oneof"` // see Checkpoint.Health
 }
@@ -320,6 +334,8 @@ func (*Upkeep_Mended) isUpkeep_Op() {}
 func (*Upkeep_Patrolled) isUpkeep_Op() {}
 
 func (*Upkeep_GiveUpUnfinished) isUpkeep_Op() {}
+
+func (*Upkeep_UnknownPins) isUpkeep_Op() {}
 
 func (*Upkeep_Thin) isUpkeep_Op() {}
 
@@ -653,7 +669,7 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\x85\b\n" +
+	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xbf\b\n" +
 	"\x06Upkeep\x12(\n" +
 	"\x04lose\x18\x01 \x01(\v2\x12.kedge.Upkeep.LoseH\x00R\x04lose\x12%\n" +
 	"\x05found\x18\x02 \x01(\v2\r.kedge.RecordH\x00R\x05found\x12+\n" +
@@ -667,7 +683,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x06mended\x18\n" +
 	" \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06mended\x12-\n" +
 	"\tpatrolled\x18\x14 \x01(\v2\r.kedge.PatrolH\x00R\tpatrolled\x12.\n" +
-	"\x12give_up_unfinished\x18\v \x01(\bH\x00R\x10giveUpUnfinished\x12\x14\n" +
+	"\x12give_up_unfinished\x18\v \x01(\bH\x00R\x10giveUpUnfinished\x128\n" +
+	"\funknown_pins\x18\xdc\x01 \x01(\v2\x12.kedge.UnknownPinsH\x00R\vunknownPins\x12\x14\n" +
 	"\x04thin\x18Z \x01(\x04H\x00R\x04thin\x12\x18\n" +
 	"\x06unthin\x18[ \x01(\x04H\x00R\x06unthin\x12\x1a\n" +
 	"\agive_up\x18\xd2\x01 \x01(\x04H\x00R\x06giveUp\x12+\n" +
@@ -718,7 +735,8 @@ var file_upkeep_proto_goTypes = []any{
 	(*PinNote)(nil),        // 8: kedge.PinNote
 	(*Notices)(nil),        // 9: kedge.Notices
 	(*Patrol)(nil),         // 10: kedge.Patrol
-	(*Versions)(nil),       // 11: kedge.Versions
+	(*UnknownPins)(nil),    // 11: kedge.UnknownPins
+	(*Versions)(nil),       // 12: kedge.Versions
 }
 var file_upkeep_proto_depIdxs = []int32{
 	1,  // 0: kedge.Upkeep.lose:type_name -> kedge.Upkeep.Lose
@@ -732,13 +750,14 @@ var file_upkeep_proto_depIdxs = []int32{
 	5,  // 8: kedge.Upkeep.flawed:type_name -> kedge.Upkeep.Files
 	5,  // 9: kedge.Upkeep.mended:type_name -> kedge.Upkeep.Files
 	10, // 10: kedge.Upkeep.patrolled:type_name -> kedge.Patrol
-	6,  // 11: kedge.Upkeep.named:type_name -> kedge.Upkeep.Named
-	11, // 12: kedge.Upkeep.Named.versions:type_name -> kedge.Versions
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 11: kedge.Upkeep.unknown_pins:type_name -> kedge.UnknownPins
+	6,  // 12: kedge.Upkeep.named:type_name -> kedge.Upkeep.Named
+	12, // 13: kedge.Upkeep.Named.versions:type_name -> kedge.Versions
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -760,6 +779,7 @@ func file_upkeep_proto_init() {
 		(*Upkeep_Mended)(nil),
 		(*Upkeep_Patrolled)(nil),
 		(*Upkeep_GiveUpUnfinished)(nil),
+		(*Upkeep_UnknownPins)(nil),
 		(*Upkeep_Thin)(nil),
 		(*Upkeep_Unthin)(nil),
 		(*Upkeep_GiveUp)(nil),

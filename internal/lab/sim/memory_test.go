@@ -112,7 +112,7 @@ func checkThinning(w *world, l *leader, id uint64) {
 }
 
 // gaveUpForRoom takes in a gap that ends where an epoch begins. Nodes that lack room may so give up what an earlier epoch has left them no record of,
-// but a saved checkpoint only if the job has resumed without it (promise 7).
+// but a saved checkpoint only if a rollback or a later save has passed it over already (promise 7).
 func gaveUpForRoom(w *world, gap *pb.Gap) bool {
 	if w.nodes[0].room == 0 || !ledger.MaySpanEpochs(gap.Before-1, gap.Before) {
 		return false
@@ -121,9 +121,8 @@ func gaveUpForRoom(w *world, gap *pb.Gap) bool {
 		if !covers([]*pb.Gap{gap}, f.id) {
 			continue
 		}
-		without := func(r *run) bool { return w.answeredAt[r].After(f.saved) && r.base < f.id }
-		if !f.saved.IsZero() && !f.passed && !f.expired && f.call.at.After(w.resetAt) && !slices.ContainsFunc(w.runs, without) {
-			w.violate("checkpoint %d was given up for room, though the job had not resumed without it", f.id)
+		if !f.saved.IsZero() && !f.passed && !f.expired && f.call.at.After(w.resetAt) {
+			w.violate("checkpoint %d was given up for room, though nothing had passed it over", f.id)
 		}
 		f.passed = true
 	}

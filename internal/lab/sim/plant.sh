@@ -104,6 +104,11 @@ plant sick-voters-stay control/coordinator/roles/voters.go 's/ro.electable(count
 plant sick-partners-stay control/coordinator/roles/partners.go 's/len(well) < len(nodes)/false/; s/ || unfit(p)//'
 plant home-forgotten control/coordinator/copies/homes.go 's/len(strayed) == 0/true/' TestALostNodesWaitingCopyMovesToTheNodeThatHasReplacedIt
 plant heir-presumed control/coordinator/copies/care.go 's/return h.Inherited && /return h.Node != copy.Node \&\& /' TestALostNodesWaitingCopyMovesToTheNodeThatHasReplacedIt
+plant unknown-goes-for-room control/coordinator/collect/unknown.go 's/case !co.cat.History().LeftUnknown():/case false:/' TestCopiesThatAnAbsentNodeMayVouchForStayThoughTheirRoomIsNeeded
+plant earlier-rollback-gives-up-pins control/catalog/unknown.go 's/if g.Command != 0 && /&!g.Pins \&\& /' TestCopiesThatARollbackMayHavePinnedGoForRoomOnlyAfterAnotherRollback
+plant later-runs-may-be-pins control/coordinator/collect/unknown.go 's/ && !co.cat.History().RanSincePins(h.Run)//' TestALaterRunsCopiesAreNoPinsOfARollback
+plant unheard-pins-settled control/catalog/unknown.go 's/return c.HasSaved || /return true || /' TestALaterRunsCopiesAreNoPinsOfARollback
+plant heard-pins-unsettled control/catalog/unknown.go 's/if c.knowsAllBefore(newest) {/if false {/' TestARollbackThatHasHeardAllNodesLeavesNoCopiesInDoubt
 
 simulation=TestLittleMemoryCostsOnlyTime
 plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.kept.Pins(id))/& || g.co.shed[id] \&\& !g.soon(d)/'

@@ -43,7 +43,6 @@ type Collector struct {
 	lasting     map[call]bool    // likewise
 	missingPins []*pb.PinnedCall // whose copies stay, though they are of no checkpoint here
 	mayBePins   bool             // so do those of unknown runs, since a rollback was to pin whatever it left
-	unknownShed bool             // unless nothing else could make room
 	strays      map[string]time.Time
 
 	gate gate
@@ -78,6 +77,9 @@ func (co *Collector) Step() {
 	}
 	co.copies.LearnVersions()
 	co.holdClean()
+	if entry := co.cat.History().NarrowUnknownPins(); entry != nil {
+		co.term.Log(entry)
+	}
 	co.extendRule()
 	if entry := co.cat.Policy().Unthinning(); entry != nil {
 		co.term.Log(entry)
@@ -113,7 +115,7 @@ func (co *Collector) Step() {
 	co.copies.KeepOnly(local, co.lackedByStore())
 	co.gate.makeWay()
 	co.gate.followSqueezes()
-	co.inDoubt, co.missingPins, co.mayBePins = co.fleet.RecordsMayBeAway(), co.cat.MissingPins(), co.cat.History().PinsUnknown() && !co.unknownShed
+	co.inDoubt, co.missingPins, co.mayBePins = co.fleet.RecordsMayBeAway(), co.cat.MissingPins(), co.cat.History().PinsUnknown()
 }
 
 // restMayCome reports whether nodes that have just begun to join, or that k names and are away, may make it whole.
@@ -138,28 +140,6 @@ func (co *Collector) lackedByStore() map[uint64]bool {
 		}
 	}
 	return lacking
-}
-
-// accountedFor reports whether a copy is known to be of no checkpoint that this epoch has yet to hear of.
-func (co *Collector) accountedFor(h *pb.Holding) bool {
-	if run := co.cat.Run; run != nil && run.Id == h.Run && run.Origin == run.Number {
-		return true
-	}
-	// No restore goes behind a secure checkpoint, and a pin would have left a notice.
-	return co.copies.CommittedBundle(h.Bundle) != nil || co.collected[call{h.Run, h.Seq}] ||
-		slices.ContainsFunc(co.cat.Checkpoints, func(k *pb.Checkpoint) bool {
-			return k.Record.RunId == h.Run && k.Record.Seq > h.Seq && catalog.Secure(k) && !k.PassedOver
-		})
-}
-
-// HoldsUnknown reports whether n has a copy that stays only because its record may be away.
-func (co *Collector) HoldsUnknown(n *fleet.Node) bool {
-	return slices.ContainsFunc(n.Up().Report.GetHoldings(), func(h *pb.Holding) bool { return !co.stays(h) && !co.accountedFor(h) })
-}
-
-// mayBePin reports whether a copy may be of a checkpoint that a rollback was to pin, and whose record has yet to come.
-func (co *Collector) mayBePin(h *pb.Holding) bool {
-	return co.mayBePins && co.cat.Run.GetId() != h.Run && !co.cat.Ended(h.Run) && !co.stays(h) && !co.accountedFor(h)
 }
 
 // stays reports whether a copy is of a checkpoint that stays on the nodes.

@@ -11,6 +11,8 @@ type Room interface {
 	// FreeForRestore reports whether a node that has no memory for a restore is going to get some.
 	FreeForRestore(*fleet.Node) bool
 	NoteFailedRestore(*fleet.Node)
+	// RestoreAdvice returns what to add to the error of that restore, if anything.
+	RestoreAdvice(*fleet.Node) string
 }
 
 // cramped is a node whose ranks wait for memory.
@@ -27,7 +29,7 @@ func (rs *Restores) awaitRoom(choice *pb.Choice, r *round, all []cramped, room R
 	for _, c := range all {
 		if !room.FreeForRestore(c.node) {
 			room.NoteFailedRestore(c.node)
-			return errcode.New(errcode.NoRoom, "%s (on %s)", c.why, c.node.Name())
+			return errcode.New(errcode.NoRoom, "%s (on %s)%s", c.why, c.node.Name(), room.RestoreAdvice(c.node))
 		}
 	}
 	if !r.cramped {
