@@ -78,6 +78,13 @@ func (r Retention) Lasts(id uint64) bool {
 	return !slices.Contains(r.Collect, id) && (!slices.Contains(r.reasons, reasons{id: id, draining: true}) || r.Names(id))
 }
 
+// OnlyForStore reports whether a checkpoint stays for nothing but its drain, or to be one of the last durable.
+func (r Retention) OnlyForStore(id uint64) bool {
+	return !r.Names(id) && slices.ContainsFunc(r.reasons, func(why reasons) bool {
+		return why == reasons{id: id, draining: why.draining, lastDurable: why.lastDurable}
+	})
+}
+
 // Names reports whether a term of the rule keeps a checkpoint in the store.
 func (r Retention) Names(id uint64) bool {
 	return slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })

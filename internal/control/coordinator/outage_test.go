@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -153,4 +155,43 @@ func TestAnInheritedCopyOfNoPinGivesWayToRanksThatGrow(t *testing.T) {
 	holding(c.s.ups[2], id).InTheWay = true
 	c.s.pass(time.Second)
 	require.Equal(t, []uint64{id}, c.s.sent["c"].Orders.Disinherited)
+}
+
+// The store may go down when a drain has written all its bundles, or its manifest too.
+func TestADrainThatLacksOnlyItsEndKeepsOneCopyIfRoomIsShort(t *testing.T) {
+	for name, lacks := range map[string]func(storejob.Job) bool{"its manifest": is[*storejob.WriteManifest], "its log entry": is[*storejob.Append]} {
+		c := newCrew(t, false, 5)
+		c.save(1)
+		c.s.holds = lacks
+		c.save(2)
+		require.True(t, catalog.Filled(c.s.c.cat.Find(c.saved[2].Id)), name)
+		c.loseStore()
+		for step := range int64(4) {
+			c.save(3 + step)
+			require.LessOrEqual(t, len(c.s.ups[0].Report.Holdings), 3, "%s: there is room for step %d", name, 4+step)
+		}
+		require.Equal(t, [][]string{{"a"}, {"b"}}, c.places(2), name)
+		c.s.storeDown, c.taskTime = false, 0
+		c.s.release()
+		c.s.pass(time.Minute)
+		require.EqualValues(t, 2, c.s.events("durable")[1].Step, name)
+		require.Equal(t, [][]string{nil, nil}, c.places(2), name)
+	}
+}
+
+func TestAPinThatLacksOnlyItsLogEntryKeepsItsCopiesAndTakesTheDrainsRoom(t *testing.T) {
+	c := newCrew(t, false, 6)
+	c.save(1)
+	c.taskTime = time.Hour
+	c.save(2)
+	require.Empty(t, c.s.ask(&pb.Command{Verb: pb.Command_PIN, Id: c.saved[2].Id}).Error)
+	c.s.holds, c.taskTime = is[*storejob.Append], 0
+	c.s.pass(10 * time.Second)
+	require.True(t, c.s.c.cat.Find(c.saved[2].Id).InStore())
+	c.loseStore()
+	for step := range int64(4) {
+		c.save(3 + step)
+		require.Len(t, c.s.ups[0].Report.Holdings, 4)
+	}
+	require.Equal(t, [][]string{{"a", "b"}, {"a", "b"}}, c.places(2))
 }

@@ -109,6 +109,8 @@ plant earlier-rollback-gives-up-pins control/catalog/unknown.go 's/if g.Command 
 plant later-runs-may-be-pins control/coordinator/collect/unknown.go 's/ && !co.cat.History().RanSincePins(h.Run)//' TestALaterRunsCopiesAreNoPinsOfARollback
 plant unheard-pins-settled control/catalog/unknown.go 's/return c.HasSaved || /return true || /' TestALaterRunsCopiesAreNoPinsOfARollback
 plant heard-pins-unsettled control/catalog/unknown.go 's/if c.knowsAllBefore(newest) {/if false {/' TestARollbackThatHasHeardAllNodesLeavesNoCopiesInDoubt
+plant drains-end-keeps-room control/coordinator/collect/gate.go 's/return unfinished && /return false \&\& unfinished \&\& /' TestADrainThatLacksOnlyItsEndKeepsOneCopyIfRoomIsShort
+plant unlogged-pin-pared control/catalog/retain.go 's/lastDurable: why.lastDurable}/lastDurable: why.lastDurable, pinned: why.pinned}/' TestAPinThatLacksOnlyItsLogEntryKeepsItsCopiesAndTakesTheDrainsRoom
 
 simulation=TestLittleMemoryCostsOnlyTime
 plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.kept.Pins(id))/& || g.co.shed[id] \&\& !g.soon(d)/'

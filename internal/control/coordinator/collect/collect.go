@@ -61,7 +61,7 @@ func New(
 	}
 	co.collected, co.strays, co.sweepDue = map[call]bool{}, map[string]time.Time{}, true
 	co.expired = map[uint64]bool{}
-	co.gate = gate{co, map[uint64]*departure{}, map[uint64]*departure{}}
+	co.gate = gate{co, map[uint64]*departure{}, map[uint64]*departure{}, map[uint64]bool{}}
 	co.term.ForEachRun(func() { co.roomState = roomState{shed: map[uint64]bool{}} })
 	return co
 }

@@ -7,7 +7,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// Care says how the nodes keep a durable checkpoint whose last copies go only once the store's files have been checked.
+// Care says how the nodes keep a checkpoint whose last copies go only once the store's files have been checked.
 type Care struct {
 	// Guarded keeps the last copy even from ranks that need its memory.
 	Guarded bool
@@ -41,13 +41,10 @@ func (c *Copies) lastInMemory(n *fleet.Node, k *pb.Checkpoint, b *pb.Bundle) boo
 	return n.Hello().Diskless && !slices.ContainsFunc(c.Holders(b), onDisk) && !c.secondCopy(n, k, b)
 }
 
-// IsBequeathed reports whether n should keep the last copy of a bundle, since it is in another node's way, or n is its home.
+// IsBequeathed reports whether n should keep the last copy of a bundle, since it is in another node's way.
 func (c *Copies) IsBequeathed(n *fleet.Node, bundle uint64) bool {
-	if c.homeAt[Place{Bundle: bundle, Node: n.Name()}] > 0 {
-		return true
-	}
 	inTheWay := func(h Held) bool { return h.Node != n && h.InTheWay && !h.Inherited }
-	return n.Hello().Diskless && !c.IsLast(n, bundle) && slices.ContainsFunc(c.copies[bundle], inTheWay)
+	return n.Hello().Diskless && slices.ContainsFunc(c.copies[bundle], inTheWay)
 }
 
 // hasHeir reports whether another node has said that it keeps b in place of this copy.

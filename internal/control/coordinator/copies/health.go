@@ -62,7 +62,7 @@ func (c *Copies) HealthOf(k *pb.Checkpoint) *Health {
 // examine looks at every copy of k.
 func (c *Copies) examine(k *pb.Checkpoint) *finding {
 	f, care := &finding{}, c.care[k.Record.Id]
-	care.Pared = care.Pared && catalog.Secure(k)
+	care.Pared = care.Pared && catalog.Filled(k) && !k.Lost()
 	var homes map[uint64]*fleet.Node
 	if care.Pared {
 		homes = c.homes(k)

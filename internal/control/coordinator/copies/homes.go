@@ -16,6 +16,11 @@ type Move struct {
 	To       *fleet.Node
 }
 
+// IsHome reports whether n should inherit its copy of a bundle, as of the last Survey.
+func (c *Copies) IsHome(n *fleet.Node, bundle uint64) bool {
+	return c.homeAt[Place{Bundle: bundle, Node: n.Name()}] > 0
+}
+
 // homes returns, by bundle, the nodes that are to take over copies of a pared checkpoint.
 func (c *Copies) homes(k *pb.Checkpoint) map[uint64]*fleet.Node {
 	load, strayed := c.waitingCopies(k)

@@ -10,13 +10,16 @@ import (
 // judgeCopy adds to down what n is to do with one copy.
 func (se *Sender) judgeCopy(n *fleet.Node, h *pb.Holding, down *pb.Down) {
 	se.judged++
+	home := se.copies.IsHome(n, h.Bundle)
+	if home {
+		down.Orders.Bequeathed = append(down.Orders.Bequeathed, h.Bundle)
+	}
 	if leave, ok := se.collector.Dispensable(collect.Copy{Node: n, Holding: h}); ok {
 		leave.Order(down)
 	} else if leave, ok := se.collector.Dispensable(collect.Cached{Holding: h}); ok {
 		if leave.Order(down); se.copies.IsLast(n, h.Bundle) {
 			down.Orders.Unproven = append(down.Orders.Unproven, h.Bundle)
-		}
-		if se.copies.IsBequeathed(n, h.Bundle) {
+		} else if !home && se.copies.IsBequeathed(n, h.Bundle) {
 			down.Orders.Bequeathed = append(down.Orders.Bequeathed, h.Bundle)
 		}
 	} else if leave, ok := se.collector.Dispensable(collect.SingleCopy{Holding: h}); ok {
