@@ -23,9 +23,11 @@ That guess was wrong. The 2.65 states include one copy for the drain, which is i
 | Who may drop first? | The prototype put the home first in the order of copies. But two leaders, or one leader at two moments, can differ on the home, and so order both copies dropped. | The order stays fixed by the record. The home is bequeathed its copy, and the partner's goes only once the home has reported that it inherits. |
 | Can a drop cross that report? | Yes, and it could in 0.6.0: the leader orders the second copy dropped, then hears that it was inherited, and orders the first dropped. This was found by reading. | An heir obeys only a drop which says that the leader knew it for one. |
 | What if the ranks grow? | The prototype guarded every waiting copy from them, as it does a pin's. | They still get the memory of any but a pin's or the rule's. The kernel would otherwise kill a rank, or the agent with the newest checkpoint. |
-| Ask a failing store for a look? | The prototype did at every shortage, which used up that shortage's one step, so lost checkpoints were never given up in an outage. | Once in each outage. |
+| What if a shortage asks for one of the last saved, and its look fails? | The prototype took the request back, and made it again at the next shortage. That used up each shortage's one step, and freed nothing. | It goes on waiting, with one copy, unless a restore would take it. |
 
 **A second bug behind it.** `diskless/outage-moves-last-copy.sh` is `store-down.sh` with a purge and more calls. With the move alone, it skipped every call from the second on, in four runs of four. The spare had repaired its copy from the shards that it had just restored, which lie raw in the buffers, so the copy took 128 MiB and not 62. Release 0.6.0 hid that by dropping it at the next save. A diskless node now packs what it fetches.
+
+**A spare's room.** The prototype also broke `full-spare-lacks-room.sh`. A diskless spare leaves room for a restore beside the copies that must stay, and had counted on dropping the durable ones. Now a restore that lacks memory gets the room of their second copies. And while the store fails, a spare counts them as staying, since the loss of their owner would make them the last. A spare that was full before the outage, and has the lost node's durable copies, can still lack the room. Its restore then fails until the store is back.
 
 **Tests.** Both scripts, which fail on 0.6.0. `outage_test.go` has the stories, and `TestAnHeirIgnoresADropThatCrossedItsReport` the crossing. `TestNoCopiesGoIfTheStoreCannotBeLookedAt` replaces a test that demanded the drop. The simulation no longer excuses nodes with little memory, and catches the old rule, planted as `memory-goes-unlooked`, at seed 169.
 

@@ -24,7 +24,11 @@ Without the record, those copies look like those of a call that was never commit
 | spread evenly (`record-holders-gone-even-load.sh`) | All six calls were saved. |
 | eight to a node that had one (`record-holders-gone-crowded.sh`) | No call was saved until the rollback. |
 
-A diskless node takes no copy that would leave it too little memory to restore its own ranks, and a save through the store needs no more than that. So the refusal takes both faults: all 16 record holders are away, and nodes get more ranks than they had.
+**What the prototype broke.** `diskless-restore-no-room.sh` hung for the whole of a slow drain. There two voters die during a save, and the nodes are full: the last two saved checkpoints, the open call, and the drain's one copy. The next epoch has no record of the last two of those. The drain's copy had been pushed out by newer saves, so it can be neither the newest nor a pin. Each node now remembers that of its copy, and reports it, and that copy goes as before.
+
+The open call's copies stay, since the dead voters may have committed it. If a restore lacks memory beside them, it waits until the checkpoint before is durable and has left the nodes. That costs a drain's time, at 2.65 states, when most voters die during a save. It is reasoned from the sizes, and not measured.
+
+A diskless node takes no call that would leave it too little memory to restore its own ranks, and a save through the store needs no more than that. So a person is needed only if record holders are away, and nodes also get more ranks than they had.
 
 **Not built: writing such copies to the store.** That would end the refusal with no person. But a bundle's key in the store has its checkpoint's ID and its position, and only the absent record has those. The files would need a directory of their own, which the log, the sweep, `kedge recover`, `kedge verify` and a record that comes late must all know of. It would be a second kind of stored checkpoint, with its own rule for deletion, for the sake of a refusal that loses nothing.
 

@@ -195,3 +195,18 @@ func TestAPinThatLacksOnlyItsLogEntryKeepsItsCopiesAndTakesTheDrainsRoom(t *test
 	}
 	require.Equal(t, [][]string{{"a", "b"}, {"a", "b"}}, c.places(2))
 }
+
+func TestInAnOutageARestoreGetsTheRoomOfSecondCopiesButOfNoLastOne(t *testing.T) {
+	c := newCrew(t, true, 100)
+	c.s.hello.Settings.Keep = 5
+	c.elect()
+	c.save(1)
+	c.loseStore()
+	c.save(2)
+	c.launch("run2", 0, 1)
+	c.working[1].Report.Runs[0].Rounds = []*pb.RoundReport{{NoRoom: "no memory"}}
+	c.working[0].Report.Runs[0].Rounds = []*pb.RoundReport{{}}
+	c.s.pass(5 * time.Minute)
+	require.Equal(t, [][]string{{"a"}, {"b"}}, c.places(1))
+	require.Equal(t, [][]string{{"a", "b"}, {"a", "b"}}, c.places(2))
+}

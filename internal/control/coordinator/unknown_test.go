@@ -109,3 +109,12 @@ func TestARollbackThatHasHeardAllNodesLeavesNoCopiesInDoubt(t *testing.T) {
 	s.resume("run2")
 	require.Equal(t, []uint64{77}, s.obeyDrops())
 }
+
+func TestTheCopiesOfAnEarlierEpochsThinnedDrainAreNotInDoubt(t *testing.T) {
+	s, _ := overlap(t)
+	s.leave("run1", 77)
+	holding(s.ups[0], 77).Thinned = true
+	s.loseDisks()
+	s.resume("run2")
+	require.Equal(t, []uint64{77}, s.obeyDrops())
+}

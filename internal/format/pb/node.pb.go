@@ -1656,6 +1656,7 @@ type Holding struct {
 	Lent          bool                   `protobuf:"varint,7,opt,name=lent,proto3" json:"lent,omitempty"`                                   // in memory that the job may take back at any time, so it can be read but counts for no domain
 	InTheWay      bool                   `protobuf:"varint,8,opt,name=in_the_way,json=inTheWay,proto3" json:"in_the_way,omitempty"`         // it is unproven, and the node needs its memory
 	Inherited     bool                   `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`                         // it was bequeathed, and from now on goes only by an order to drop it
+	Thinned       bool                   `protobuf:"varint,220,opt,name=thinned,proto3" json:"thinned,omitempty"`                           // a leader has said that it stays only for its drain, and none since that it lasts. No node keeps its record
 	PackedBytes   int64                  `protobuf:"varint,90,opt,name=packed_bytes,json=packedBytes,proto3" json:"packed_bytes,omitempty"` // of its chunks, if it is in memory only
 	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`                           // if the agent found it on the disk, since its record may be of an earlier release
 	unknownFields protoimpl.UnknownFields
@@ -1751,6 +1752,13 @@ func (x *Holding) GetInTheWay() bool {
 func (x *Holding) GetInherited() bool {
 	if x != nil {
 		return x.Inherited
+	}
+	return false
+}
+
+func (x *Holding) GetThinned() bool {
+	if x != nil {
+		return x.Thinned
 	}
 	return false
 }
@@ -2035,6 +2043,7 @@ type Orders struct {
 	Bequeathed []uint64 `protobuf:"fixed64,141,rep,packed,name=bequeathed,proto3" json:"bequeathed,omitempty"` // those of dispensable whose last copy this node should keep in another's place
 	// Those of drop that the leader knew to be inherited. Any other that is has become so since, and stays, for another node may now count on it.
 	Disinherited  []uint64 `protobuf:"fixed64,220,rep,packed,name=disinherited,proto3" json:"disinherited,omitempty"`
+	StoreFails    bool     `protobuf:"varint,221,opt,name=store_fails,json=storeFails,proto3" json:"store_fails,omitempty"`          // for a diskless spare: any dispensable holding may then have to stay beside that restore
 	Lossy         bool     `protobuf:"varint,142,opt,name=lossy,proto3" json:"lossy,omitempty"`                                      // some node or domain is sick for losing packets
 	LargestBundle int64    `protobuf:"varint,150,opt,name=largest_bundle,json=largestBundle,proto3" json:"largest_bundle,omitempty"` // for a diskless spare, which keeps room to restore it
 	RoomComes     bool     `protobuf:"varint,34,opt,name=room_comes,json=roomComes,proto3" json:"room_comes,omitempty"`              // copies in memory wait only for a look at the store, so a diskless node needs no new buffers
@@ -2219,6 +2228,13 @@ func (x *Orders) GetDisinherited() []uint64 {
 		return x.Disinherited
 	}
 	return nil
+}
+
+func (x *Orders) GetStoreFails() bool {
+	if x != nil {
+		return x.StoreFails
+	}
+	return false
 }
 
 func (x *Orders) GetLossy() bool {
@@ -3195,7 +3211,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
 	"\x04peer\x18\x03 \x01(\x03R\x04peer\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x03R\x05store\"\xae\x02\n" +
+	"\x05store\x18\x04 \x01(\x03R\x05store\"\xc9\x02\n" +
 	"\aHolding\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\x06R\x06bundle\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x10\n" +
@@ -3206,7 +3222,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04lent\x18\a \x01(\bR\x04lent\x12\x1c\n" +
 	"\n" +
 	"in_the_way\x18\b \x01(\bR\binTheWay\x12\x1c\n" +
-	"\tinherited\x18\t \x01(\bR\tinherited\x12!\n" +
+	"\tinherited\x18\t \x01(\bR\tinherited\x12\x19\n" +
+	"\athinned\x18\xdc\x01 \x01(\bR\athinned\x12!\n" +
 	"\fpacked_bytes\x18Z \x01(\x03R\vpackedBytes\x12+\n" +
 	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\"d\n" +
 	"\x06Damage\x12\x16\n" +
@@ -3231,7 +3248,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xb0\x06\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xd2\x06\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -3259,7 +3276,9 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"bequeathed\x18\x8d\x01 \x03(\x06R\n" +
 	"bequeathed\x12#\n" +
-	"\fdisinherited\x18\xdc\x01 \x03(\x06R\fdisinherited\x12\x15\n" +
+	"\fdisinherited\x18\xdc\x01 \x03(\x06R\fdisinherited\x12 \n" +
+	"\vstore_fails\x18\xdd\x01 \x01(\bR\n" +
+	"storeFails\x12\x15\n" +
 	"\x05lossy\x18\x8e\x01 \x01(\bR\x05lossy\x12&\n" +
 	"\x0elargest_bundle\x18\x96\x01 \x01(\x03R\rlargestBundle\x12\x1d\n" +
 	"\n" +

@@ -22,6 +22,7 @@ type bundleCopy struct {
 	synced  bool
 	corrupt bool
 	heir    bool // see pb.Holding.Inherited
+	thinned bool
 }
 
 type disk struct {
@@ -224,11 +225,10 @@ func (w *world) obey(n *node, down *pb.Down) {
 			w.excuse() // faults may have taken the copies that stay, since the order was sent
 		}
 	}
-	for _, id := range down.Orders.Bequeathed {
-		if c, has := n.copies[id]; has {
-			c.heir = true
-			n.copies[id] = c
-		}
+	for id, c := range n.copies {
+		c.heir = c.heir || slices.Contains(down.Orders.Bequeathed, id)
+		c.thinned = (c.thinned || slices.Contains(down.Orders.Thinned, id)) && !slices.Contains(down.Orders.Lasting, id)
+		n.copies[id] = c
 	}
 	n.damage = slices.DeleteFunc(n.damage, func(d *pb.Damage) bool { return d.Serial <= down.Orders.DamageSeen })
 	maps.DeleteFunc(n.tasks, func(id uint64, _ *pb.TaskReport) bool {
@@ -250,7 +250,7 @@ func (w *world) report(n *node) *pb.Up {
 		if c.synced || n.diskless {
 			w.settled[copyOn{n.name, id}] = n.domain
 		}
-		report.Holdings = append(report.Holdings, &pb.Holding{Bundle: id, Root: c.bundle.Root, Run: c.run, Seq: c.seq, Synced: c.synced, Lent: lent(n, c), Inherited: c.heir})
+		report.Holdings = append(report.Holdings, &pb.Holding{Bundle: id, Root: c.bundle.Root, Run: c.run, Seq: c.seq, Synced: c.synced, Lent: lent(n, c), Inherited: c.heir, Thinned: c.thinned})
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.tasks)) {
 		report.Tasks = append(report.Tasks, n.tasks[id])
@@ -346,7 +346,8 @@ func (w *world) runTask(n *node, t *pb.Task) *pb.TaskReport {
 		case t.Kind == pb.Task_FETCH && n.copies[c.bundle.Id].bundle == nil && !n.fits(len(n.copies)+1, stateBytes):
 			report.Error, report.NoRoom = "no memory", true
 		case t.Kind == pb.Task_FETCH:
-			c.synced, c.heir = !n.diskless, n.copies[c.bundle.Id].heir
+			old := n.copies[c.bundle.Id]
+			c.synced, c.heir, c.thinned = !n.diskless, old.heir, old.thinned
 			n.copies[c.bundle.Id] = *c
 		case !w.reachesStore(n) || w.flaky() || w.readOnly && t.Kind == pb.Task_DRAIN:
 			report.Error = errStore.Error()

@@ -81,7 +81,7 @@ func (set *Set) ownOf(c call) (best *Own) {
 func (set *Set) beside(offer transfer.Offer, own *Own) (bytes int64) {
 	for id, h := range set.all {
 		c := callOf(h.Index)
-		if id != offer.Bundle && (offer.Hedge || c == call{offer.Run, offer.Seq} || slices.Contains(set.Orders.Lasting, id)) {
+		if id != offer.Bundle && (offer.Hedge || c == call{offer.Run, offer.Seq} || set.lasts(id)) {
 			bytes += h.packed
 		}
 	}
@@ -94,6 +94,11 @@ func (set *Set) beside(offer transfer.Offer, own *Own) (bytes int64) {
 		bytes += own.packed
 	}
 	return bytes
+}
+
+// lasts reports whether a copy may have to stay beside a restore. In an outage, one that the store has stays if it becomes the last.
+func (set *Set) lasts(id uint64) bool {
+	return slices.Contains(set.Orders.Lasting, id) || set.Orders.StoreFails && slices.Contains(set.Orders.Dispensable, id)
 }
 
 // lodger is a user of the buffers of one of the node's bundles: that bundle itself, its pushes, or a partner's copy.

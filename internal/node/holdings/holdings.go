@@ -22,6 +22,7 @@ type Holding struct {
 	listed    *pb.Holding  // as the last report had it; the board's lock guards it
 	inTheWay  bool         // see pb.Holding; that lock guards it too
 	inherited bool         // likewise
+	thinned   bool         // likewise
 }
 
 func KeyOf(x *bundle.Index, rank uint32) tier.Key { return tier.Key{Bundle: x.ID, Rank: rank} }
@@ -51,7 +52,7 @@ func (set *Set) hold(h *Holding) {
 		if old.Own != nil {
 			old.Own.moved = h
 		}
-		h.inherited = old.inherited
+		h.inherited, h.thinned = old.inherited, old.thinned
 		old.distrust()
 		set.discard(old)
 	}

@@ -153,10 +153,12 @@ func (set *Set) Report(report *pb.Report) {
 
 // list returns the same message for as long as it is true, which a session need not look into.
 func (set *Set) list(h *Holding) *pb.Holding {
-	if inMemory := h.File == nil || set.InBuffers(h.Index); h.listed == nil || h.listed.InMemory != inMemory || h.listed.InTheWay != h.inTheWay || h.listed.Inherited != h.inherited {
+	inMemory, old := h.File == nil || set.InBuffers(h.Index), h.listed
+	if old == nil || old.InMemory != inMemory || old.InTheWay != h.inTheWay || old.Inherited != h.inherited || old.Thinned != h.thinned {
 		h.listed = &pb.Holding{
 			Bundle: h.Index.ID, Root: h.root, Run: h.Index.Run, Seq: h.Index.Seq,
-			Synced: h.File != nil, InMemory: inMemory, Lent: set.lent(h), InTheWay: h.inTheWay, Inherited: h.inherited, Versions: h.versions, PackedBytes: h.packed,
+			Synced: h.File != nil, InMemory: inMemory, Lent: set.lent(h), InTheWay: h.inTheWay, Inherited: h.inherited, Thinned: h.thinned,
+			Versions: h.versions, PackedBytes: h.packed,
 		}
 	}
 	return h.listed
@@ -172,7 +174,19 @@ func (set *Set) Obey() {
 	set.Pool.ExpectRestore(set.Orders.LargestBundle)
 	set.dropStored()
 	set.inherit()
+	set.markThinned(set.Orders.Thinned, true)
+	set.markThinned(set.Orders.Lasting, false)
 	set.forgetSeen()
+}
+
+// markThinned lets a later epoch tell the drain's copies from those of a checkpoint whose record is away.
+func (set *Set) markThinned(ids []uint64, thinned bool) {
+	for _, id := range ids {
+		if h := set.all[id]; h != nil && h.thinned != thinned {
+			h.thinned = thinned
+			set.Notify()
+		}
+	}
 }
 
 // LacksDisk reports whether copies of so much state would take memory that the user has not set aside for them.

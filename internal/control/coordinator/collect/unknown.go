@@ -19,6 +19,8 @@ const unknownWayOn = "bring the absent nodes back, spread the ranks over more no
 func (co *Collector) accountedFor(h *pb.Holding) bool {
 	if run := co.cat.Run; run != nil && run.Id == h.Run && run.Origin == run.Number {
 		return true
+	} else if h.Thinned { // newer saves had pushed it out
+		return true
 	}
 	// No restore goes behind a secure checkpoint, and a pin would have left a notice.
 	return co.copies.CommittedBundle(h.Bundle) != nil || co.collected[call{h.Run, h.Seq}] ||

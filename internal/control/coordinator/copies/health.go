@@ -71,7 +71,7 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 	for i, b := range k.Record.Bundles {
 		f.bytes += b.Bytes
 		home := homes[b.Id]
-		if c.examineCopies(f, k, b, care, home); home != nil && !c.holds(home, b) {
+		if c.examineCopies(f, k, b, care, home); home != nil && !holds(home, c.Holders(b)) {
 			f.moves = append(f.moves, Move{i, home})
 		}
 		if slices.ContainsFunc(c.copies[b.Id], func(h Held) bool { return h.InTheWay }) {

@@ -41,7 +41,7 @@ func (c *Copies) homes(k *pb.Checkpoint) map[uint64]*fleet.Node {
 			}
 		}
 	}
-	assign(c.holds) // a repair may have brought it there already
+	assign(func(n *fleet.Node, b *pb.Bundle) bool { return holds(n, c.Holders(b)) }) // a repair may have brought it there already
 	// Both records list their largest bundles first, so each goes to a node with ranks of its size.
 	assign(func(*fleet.Node, *pb.Bundle) bool { return true })
 	return homes
@@ -82,8 +82,8 @@ func (c *Copies) newestDrainers() (nodes []*fleet.Node) {
 	return nodes
 }
 
-func (c *Copies) holds(n *fleet.Node, b *pb.Bundle) bool {
-	return slices.ContainsFunc(c.Holders(b), func(h Held) bool { return h.Node == n })
+func holds(n *fleet.Node, copies []Held) bool {
+	return slices.ContainsFunc(copies, func(h Held) bool { return h.Node == n })
 }
 
 // lookAgainAtPared takes in that the newest checkpoint may be another, and so may their homes.

@@ -33,6 +33,7 @@ func (se *Sender) shareOrders() *sharedOrders {
 	s.shelf = sync.OnceValue(se.readShelf)
 	saved := se.runs.SavedJob()
 	orders.PastDisk, orders.RoomComes = se.collector.PastDisk(), se.collector.RoomComes()
+	orders.StoreFails = se.term.StoreError() != ""
 	if newest := se.runs.NewestSaved(); len(newest.GetBundles()) > 0 {
 		orders.LargestBundle = newest.Bundles[0].Bytes
 	}
@@ -88,7 +89,7 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fl
 		DamageSeen: se.copies.DamageSeen(n), StoreGranted: se.tasks.IsGranted(n), StoreReads: se.tasks.StoreReads(n), Neighbors: se.roles.Neighbors(n),
 	}
 	if n.Hello().Diskless && n.StateBytes() == 0 {
-		orders.LargestBundle = each.LargestBundle
+		orders.LargestBundle, orders.StoreFails = each.LargestBundle, each.StoreFails
 	}
 	orders.Lossy = se.roles.AnyLossy()
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
