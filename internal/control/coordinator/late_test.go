@@ -144,6 +144,43 @@ func TestOneSaveMakesANodeSickOnlyIfItTakesFarLongerThanTheOthers(t *testing.T) 
 	}
 }
 
+// The job calls every 3 s, and no call is skipped. Each node works through its bundles one after another.
+func TestANodeIsSickForItsOwnPaceWhileEarlierSavesAreOpen(t *testing.T) {
+	const interval, calls = 3, 8
+	for name, c := range map[string]struct {
+		seconds [3]int // for each bundle
+		sick    bool
+	}{
+		"one is slow":                        {[3]int{1, 1, 10}, true},
+		"all are slow":                       {[3]int{10, 10, 12}, false},
+		"it shares a thin link with another": {[3]int{2, 2, 8}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			team := newTeam(t)
+			var replicate []func(...int)
+			var done, busy [3]int
+			sick := false
+			for second := 0; done[2] < calls; second++ {
+				if second%interval == 0 && len(replicate) < calls {
+					replicate = append(replicate, team.call())
+				}
+				team.pass(time.Second)
+				for i := range done {
+					if done[i] == len(replicate) {
+						continue
+					}
+					if busy[i]++; busy[i] == c.seconds[i] {
+						replicate[done[i]](i)
+						done[i], busy[i] = done[i]+1, 0
+					}
+				}
+				sick = sick || len(team.sick()) > 0
+			}
+			require.Equal(t, c.sick, sick, team.late())
+		})
+	}
+}
+
 func TestNoNodesFirstPartnerHasASickDisk(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b", "c", "d")

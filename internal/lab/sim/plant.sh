@@ -111,6 +111,9 @@ plant unheard-pins-settled control/catalog/unknown.go 's/return c.HasSaved || /r
 plant heard-pins-unsettled control/catalog/unknown.go 's/if c.knowsAllBefore(newest) {/if false {/' TestARollbackThatHasHeardAllNodesLeavesNoCopiesInDoubt
 plant drains-end-keeps-room control/coordinator/collect/gate.go 's/return unfinished && /return false \&\& unfinished \&\& /' TestADrainThatLacksOnlyItsEndKeepsOneCopyIfRoomIsShort
 plant unlogged-pin-pared control/catalog/retain.go 's/lastDurable: why.lastDurable}/lastDurable: why.lastDurable, pinned: why.pinned}/' TestAPinThatLacksOnlyItsLogEntryKeepsItsCopiesAndTakesTheDrainsRoom
+plant backlog-hides-slow-node control/coordinator/attempts/late.go 's/ && !slowAtWork {/ \&\& (!slowAtWork || true) {/' TestANodeIsSickForItsOwnPaceWhileEarlierSavesAreOpen
+plant thinned-stays-in-doubt control/coordinator/collect/unknown.go 's/else if h.Thinned {/else if false {/' TestTheCopiesOfAnEarlierEpochsThinnedDrainAreNotInDoubt
+plant restore-gets-no-second-copies control/coordinator/collect/gate.go 's/return g.restoreTakes(other) || /return true || /' TestInAnOutageARestoreGetsTheRoomOfSecondCopiesButOfNoLastOne
 
 simulation=TestLittleMemoryCostsOnlyTime
 plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.kept.Pins(id))/& || g.co.shed[id] \&\& !g.soon(d)/'

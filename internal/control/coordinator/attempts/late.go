@@ -15,6 +15,8 @@ import (
 const (
 	lateFactor = 3
 	lateMargin = 5 * time.Second
+	// backlogFactor is for the time at work on one bundle. Where all links are thin, a healthy node that shares one takes over three times the median.
+	backlogFactor = 6
 )
 
 // lateAfter returns how long each node may take over an attempt, going by the quickest of so many parts of the nodes. It is nil while those are not ready.
@@ -60,10 +62,18 @@ func (at *Attempts) noteLate(t *timeline) {
 	}
 	limit := at.lateAfter(t.ready, 2, margin)
 	median := middle(slices.Collect(maps.Values(t.ready)))
+	// In a backlog every node's time includes the wait for the laggard's earlier saves, so they are also compared by the time at work.
+	// Short delays add up there, so those count once the saves are late.
+	workLimit := at.lateAfter(t.served, 2, 4*at.fleet.Pace().Lag)
+	usualWork := middle(slices.Collect(maps.Values(t.served)))
 	for n, took := range t.ready {
-		took -= t.waitForPartners(n, at.roles.FirstPartners(n), took)
+		wait := t.waitForPartners(n, at.roles.FirstPartners(n), took)
+		took -= wait
 		save := timedSave{took, median, n.StateBytes(), t.progress[n] - n.StateBytes()}
-		if n.CountLate(); limit == nil || took <= limit(n) && !at.paces.slowerThanUsual(n, save) {
+		queued := took > lateMargin && t.ready[n] > t.served[n]
+		slowAtWork := queued && workLimit != nil && t.served[n]-wait > workLimit(n)+(backlogFactor-lateFactor)*usualWork
+		late := limit != nil && (took > limit(n) || at.paces.slowerThanUsual(n, save))
+		if n.CountLate(); !late && !slowAtWork {
 			n.Forgive()
 			at.paces.noteTimely(n, save)
 		}
