@@ -15,3 +15,5 @@ last checkpoint no longer fitted, so saving stopped sooner. That breaks the same
 **Fix.** The attempt above was right after all: a skip is reported and loses nothing saved, while a failed restore stops the job. So the copies in a node's memory always leave room for the buffers of the largest of them.
 The rule does not ask whether the node is a spare, since any node may be given other ranks. The script now accepts a skip for room while the store is down, and demands the newest saved step from the first launch.
 The leader could name the job's largest node instead, but its order might come after the first copy. It now [does so as well](full-spare-lacks-room.md), for a node that is larger than all whose copies the spare has.
+
+**`full-spare-beside-store` on a slow disk.** It skipped step 3 for an ordinary user on a busy host, and did so in both runs with 100 and 400 ms added to each fsync. Kedge was right. Step 2 was not durable yet, so it had to stay, and the two steps and a restore need 18 MiB where the spare has 17. The script had counted on a drain that ends between two calls. It now waits for that drain, and passes with both delays.

@@ -11,3 +11,5 @@ Script: `test/e2e/pins/outage-pins-block-restore.sh`. A model found it, as a tes
 **Cost.** The log's entries stay longer until those records are drained.
 
 **Tests.** The script and `TestNoNoticeIsForgottenWhileAnUndrainedRecordCarriesIt`, which both failed before the fix.
+
+**The script on a slow disk.** It pinned its first checkpoint, only to wait for an entry of the store log. With 150 ms added to each fsync, the 140 pins took longer than `--attempt-deadline`. The leader then rightly gave up the first checkpoint's drain and collected it, so the pin failed. The script now saves one more step and pins that, and passes with that delay.

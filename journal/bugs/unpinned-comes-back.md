@@ -9,6 +9,8 @@ was pinned again.
 
 **Fix.** The log keeps the highest ID that has left the list. At or below it, only the log's own pins count.
 
-**Tests.** The script.
+**Tests.** The script, and `TestAnOldRecordDoesNotUndoAnUnpinThatTheLogHasForgotten`.
+
+The script did not end in 480 s for an ordinary user on a busy host. Kedge was not at fault. With 103 pins it makes 12,311 calls of fsync, and so about 120,000 with all 1,030, where the sandbox that makes those cheap needs root. It is now among the privileged scripts, unchanged, and `make test` has the unit test. The same as a story took 24 s.
 
 **Cost.** A new field.

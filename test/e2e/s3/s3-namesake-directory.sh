@@ -15,7 +15,7 @@ serve() {
 }
 save() { at=$("$K" files save --after "$at" "$files"); }
 serve first
-(own=$at; serve second; [ "$at" = "$own" ]) || no_setup "the jobs are not at one ID"
+(trap end_all EXIT; own=$at; serve second; [ "$at" = "$own" ]) || no_setup "the jobs are not at one ID"
 control || { ! (save 2>said) && grep -q 'belongs to the store' said; } || wrong "the second job's files were saved as the first's: $(cat said)"
 at=$("$K" files restore "$files") && [ "$(cat "$files/state")" = first ] && save || wrong "the first job cannot go on"
 right "each job has its own files"

@@ -11,10 +11,10 @@ serve first
 agent >log 2>&1 &
 await test -S "$KEDGE_SOCKET"
 (
+  trap end_all EXIT
   serve second
   agent >../agent.out 2>&1
   save >../rank.out 2>&1
-  kill_minio
 )
 grep -q 'another agent listens' ../agent.out || wrong "the second agent: $(cat ../agent.out)"
 grep -q 'on another server' ../rank.out || wrong "the second job's rank: $(cat ../rank.out)"

@@ -11,7 +11,9 @@ export KB=2048 TRY=20
 work="a b c d"; [ -z "$CONTROL" ] || work="a b d"
 n=$(($(wc -w <<<"$work") + 1)); flags=(--diskless --memory $((8 * ${FITS:=1} + 9))MiB --restore-wait 3s --nodes "$n")
 agent s r2 A "${flags[@]}"; up 1; for w in $work; do agent "$w" r1 A "${flags[@]}"; done; up "$n"
-launch first "$work" 1 durable "touch$T/durable" "await$T/go" $(seq -f t%g 2 $((FITS + 2))) "touch$T/saved" sleep600
+# The spare has no room for a call beside a checkpoint that the store lacks, so with the store up each waits for the drain before it.
+calls=$(seq -f t%g 2 $((FITS + 2))); [ "$STORE" != up ] || calls=${calls//$'\n'/ durable }
+launch first "$work" 1 durable "touch$T/durable" "await$T/go" $calls "touch$T/saved" sleep600
 within 120 test -e "$T/durable" || no_setup "the first run: $(cat "$T/first")"
 [ "$STORE" = up ] || mv "$S" "$T/away"
 touch "$T/go"; within 120 test -e "$T/saved" || no_setup "the first run: $(cat "$T/first")"
