@@ -8,6 +8,7 @@ files=$sandbox/files
 # serve NAME: a new server, with an agent, and a checkpoint that has that name.
 serve() {
   T=$sandbox/$1; mkdir -p "$T" "$files"; . "$LIB/minio.sh"; start_minio; new_store
+  s3_request PUT "bucket/job/lease/$fast_epoch" -d "" || no_setup "no lease" # as clock_was_fast does, so that both jobs get the same IDs
   export KEDGE_SOCKET=$T/agent.sock
   timeout 300 "$K" agent --dir "$T/disk" --name node --domain rack --listen 127.0.0.1:0 >"$T/log" 2>&1 &
   await test -S "$KEDGE_SOCKET"
