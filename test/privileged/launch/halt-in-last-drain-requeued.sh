@@ -8,7 +8,7 @@
 stepper_job
 RACK=1 start_slurm 2
 export SLURM_MPI_TYPE=none
-mkdir -pm 700 "$S/checkpoints" && chattr +i "$S/checkpoints" || no_setup "the store's checkpoints cannot be held up"
+install -dm 700 "$S/checkpoints" && chattr +i "$S/checkpoints" || no_setup "the store's checkpoints cannot be held up"
 first_at_exit 'chattr -i "$S/checkpoints"'
 submit --nodes=2 --wrap 'exec kedge run --requeue -- srun ./stepper 3 9'
 await job_said 'saved step 3'
