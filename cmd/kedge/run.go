@@ -102,13 +102,19 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 }
 
 func (o *runOptions) run(ctx context.Context, command []string) error {
+	o.Command = command
 	if err := o.parse(); err != nil {
+		if o.Store == "" || o.LocalDir == "" { // or else it is not known which job is meant
+			o.ReportFailedStart(ctx, err)
+		}
 		return err
 	}
 	if o.agentLog != "" {
 		log, err := os.OpenFile(o.agentLog, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 		if err != nil {
-			return errcode.New(errcode.Invalid, "--agent-log: %w", err)
+			err = errcode.New(errcode.Invalid, "--agent-log: %w", err)
+			o.ReportFailedStart(ctx, err)
+			return err
 		}
 		defer log.Close()
 		o.AgentLog = log
@@ -128,7 +134,7 @@ func (o *runOptions) run(ctx context.Context, command []string) error {
 		say(time.Now(), fmt.Sprintf("%d lines of this log were lost, as its reader fell behind", lines))
 	})
 	o.Log = log
-	o.Command, o.Signals, o.Stdin, o.Stdout, o.Stderr = command, signals, os.Stdin, os.Stdout, os.Stderr
+	o.Signals, o.Stdin, o.Stdout, o.Stderr = signals, os.Stdin, os.Stdout, os.Stderr
 	o.OnEvent = func(e run.Event) { say(e.Time, e.Text) }
 
 	// A signal starts an orderly stop, so it must not cancel the work.

@@ -54,7 +54,9 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 		if last.state == jobstate.Finished && r.verb == "import" {
 			last.state, last.reason = jobstate.Stopped, "a checkpoint was imported"
 		}
+		r.starting.makeWay()
 		r.poster.post(last)
+		r.posted = true
 	}
 	return result, err
 }

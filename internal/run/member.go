@@ -178,7 +178,7 @@ func (r *runner) leave(ctx context.Context, result Result, err error) (Result, e
 	} else if errors.Is(err, errFinished) {
 		return Result{Outcome: Finished, Reason: err.Error()}, nil
 	} else if errors.Is(err, errHalted) {
-		return Result{Outcome: Stopped, Reason: err.Error()}, nil
+		return Result{Outcome: Stopped, Halted: true, Reason: err.Error()}, nil
 	}
 	var down []string
 	for name, n := range facts.ByName(r.last) {

@@ -3,6 +3,7 @@ package run
 import (
 	"cmp"
 	"context"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
@@ -26,10 +28,19 @@ type poller struct {
 	guest   bool                  // the job may be with another allocation, so this process does not supervise it
 
 	// These are for the job's timesheet, as in pb.Launcher.
-	started   time.Time
-	failedRun string
-	watches   bool
-	lastSet   func() *watchedSet
+	started time.Time
+	failed  supervisor.Failure
+	counted string // the run of the last failure that the supervisor has counted
+	nodes   int
+	watches bool
+	lastSet func() *watchedSet
+}
+
+// noteFailures takes in the supervisor's last. An exit is told sooner than that is judged, and must not be taken back meanwhile.
+func (p *poller) noteFailures(last supervisor.Failure) {
+	if p.failed.InARow = last.InARow; last.Run != p.counted {
+		p.failed, p.counted = last, last.Run
+	}
 }
 
 func (p *poller) status(ctx context.Context) (*pb.Status, error) {
@@ -77,7 +88,8 @@ func (p *poller) poll(ctx context.Context) (*pb.Status, error) {
 		err    error
 	}
 	replies, open := make(chan reply), 0
-	launcher := &pb.Launcher{Name: p.name, AgeMs: time.Since(p.started).Milliseconds(), FailedRun: p.failedRun, Watches: p.watches}
+	launcher := &pb.Launcher{Name: p.name, AgeMs: time.Since(p.started).Milliseconds(), Watches: p.watches, Nodes: uint32(max(0, p.nodes)),
+		FailedRun: p.failed.Run, Failure: strings.ToValidUTF8(p.failed.Cause, "?"), FailuresInARow: uint32(p.failed.InARow)}
 	question := &pb.Command{Verb: pb.Command_STATUS, Brief: true}
 	if !p.guest {
 		question.Supervising, question.Launcher = true, launcher

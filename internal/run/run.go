@@ -22,6 +22,7 @@ import (
 	"halyard.example/kedge/internal/adapt/watched"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/launch/process"
@@ -109,6 +110,7 @@ const (
 // If ctx ends first, the job is killed and nothing is drained.
 func Run(ctx context.Context, c Config) (Result, error) {
 	if err := c.complete(); err != nil {
+		c.ReportFailedStart(ctx, err)
 		return Result{}, err
 	}
 	// The wait for each rank or agent takes a thread, and Go would end a process that has 10,000.
@@ -117,13 +119,26 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	defer abort(nil)
 	r := &runner{Config: c, wake: make(chan struct{}, 1), abort: abort}
 	go r.countSignals(ctx)
+	defer r.closePlace()
+	r.starting = c.announceStart(ctx)
+	result, err := r.runInAllocation(ctx)
+	r.reportEnd(ctx, result, err)
+	if ctx.Err() == nil && c.Requeue && result.Requeue && r.mayRequeue(ctx, result.Reason) {
+		if failure := r.requeue(ctx, result.Reason); failure != nil {
+			r.postAside(ctx, jobstate.GaveUp, "the Slurm job could not be requeued: "+failure.Error())
+			err = errors.Join(err, failure)
+		}
+	}
+	return result, err
+}
+
+func (r *runner) runInAllocation(ctx context.Context) (Result, error) {
 	if err := r.takeFromPBS(ctx, r.emit); err != nil {
 		return Result{}, err
 	} else if err := r.checkEnsemble(); err != nil {
 		return Result{}, err
 	}
-	defer r.closePlace()
-	if c.Chain {
+	if r.Chain {
 		if unwanted, err := r.joinChain(ctx); unwanted != nil || err != nil {
 			return *cmp.Or(unwanted, &Result{}), err
 		}
@@ -132,17 +147,28 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	r.lookForStoredHalt(ctx, &result)
 	result, err = r.leave(ctx, result, err)
 	if errors.Is(context.Cause(ctx), errReplaced) {
-		return Result{Outcome: GaveUp, Reason: errReplaced.Error(), Launches: result.Launches}, nil
+		return Result{Outcome: GaveUp, Reason: errReplaced.Error(), Launches: result.Launches, Ousted: true}, nil
 	} else if ctx.Err() != nil {
 		return result, context.Cause(ctx)
-	}
-	if c.Requeue && result.Requeue && r.mayRequeue(ctx, result.Reason) {
-		err = errors.Join(err, r.requeue(ctx, result.Reason))
 	}
 	return result, err
 }
 
+// identify tells an errand from the job.
+func (c *Config) identify() (err error) {
+	if c.Kedge == "" {
+		c.Kedge, err = os.Executable()
+	}
+	if len(c.Command) > 0 {
+		c.verb = c.ownVerb()
+	}
+	return err
+}
+
 func (c *Config) complete() (err error) {
+	if err := c.identify(); err != nil {
+		return err
+	}
 	switch {
 	case len(c.Command) == 0:
 		return errcode.New(errcode.Invalid, "no command to run; put it after --, as in: kedge run -- mpirun -n 8 ./model")
@@ -179,16 +205,13 @@ func (c *Config) complete() (err error) {
 	c.MaxFailures = cmp.Or(c.MaxFailures, DefaultMaxFailures)
 	c.NodeWait = cmp.Or(c.NodeWait, DefaultNodeWait)
 	c.StopWait = cmp.Or(c.StopWait, DefaultStopWait)
-	if c.Kedge == "" {
-		c.Kedge, err = os.Executable()
-	}
-	if c.verb = c.ownVerb(); c.isErrand() {
+	if c.isErrand() {
 		c.keepToErrand()
 	}
 	output := new(sync.Mutex)
 	c.Log = process.Shared(c.Log, new(sync.Mutex))
 	c.Stdout, c.Stderr, c.AgentLog = process.Shared(c.Stdout, output), process.Shared(c.Stderr, output), process.Shared(c.AgentLog, output)
-	return err
+	return nil
 }
 
 func (c *Config) supervision() supervisor.Config {

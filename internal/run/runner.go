@@ -38,6 +38,9 @@ type runner struct {
 	waited bool          // status has been told that the job waits
 	wake   chan struct{} // a signal came, or news from the leader
 
+	starting startingWord
+	posted   bool // the notice tells how it has ended
+
 	launched bool
 	starved  bool // the job has waited out NodeWait, so its drain does not wait for nodes again
 
@@ -72,7 +75,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer r.site.close()
-	r.store, r.lastSet = r.Store, r.site.lastSet.Load
+	r.store, r.lastSet, r.nodes = r.Store, r.site.lastSet.Load, len(r.site.hosts())
 	if r.client, err = operator.Dial(ctx, r.Store); err != nil {
 		return Result{}, err
 	}
@@ -116,6 +119,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { operator.Watch(ctx, r.Store, r.wake) })
+	background.Go(func() { r.watchCredentials(ctx, r.Store) })
 	// Only the agents that it started are known to have Slurm's names.
 	statuses := make(chan *pb.Status)
 	if r.inSlurm() && r.site.agents != nil {
@@ -134,7 +138,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		// The exit is read first, so that the status is newer than its cause.
 		o := supervisor.Observation{Exit: job.Exit(), Suspended: job.Suspended(), RanksMustStay: r.site.ranksMustStay()}
 		if o.Exit != nil && o.Exit.Failure != "" {
-			r.failedRun = s.History().RunID
+			r.failed = supervisor.Failure{Run: s.History().RunID, Cause: o.Exit.Failure, InARow: r.failed.InARow}
 		}
 		if job != nil {
 			o.Relaunch = r.site.outputs.Relaunch(s.History().Launches, o.Exit != nil)
@@ -209,6 +213,8 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		d := s.Decide(o)
 		r.site.reserve.order(ctx, o, d.Shortage, &background)
+		r.noteFailures(s.History().Failure)
+		r.nodes = len(r.site.hosts()) - len(o.Removed)
 		r.site.heard.Store(s.History().Last)
 		r.poster.timeStartUp(s.History().StartUp)
 		r.poster.reached.Store(s.History().Reached)
@@ -217,6 +223,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			r.emit(e)
 			if e.Kind == "launch" {
 				r.launched = true
+				r.starting.end()
 				r.poster.post(post{state: jobstate.Running, reason: e.Text, last: r.last})
 			} else if e.Kind == "wait" && answered {
 				r.waited = true

@@ -132,7 +132,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 	if c.cat.Active {
 		c.serve()
 	}
-	if c.clock.Step() {
+	if c.clock.Step(c.handover.WaitingNodes()) {
 		c.storeLog.RenewNow()
 	}
 	out := Output{Answers: c.desk.Step(), Fenced: c.fenced}

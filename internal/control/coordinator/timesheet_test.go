@@ -262,3 +262,81 @@ func TestARunThatOutlivesItsEpochWithHalfOfItsRanksDoesNoWork(t *testing.T) {
 	require.NotNil(t, s.c.cat.Running())
 	require.InDelta(t, 60_000, s.verdict().Runtime.WorkMs, 5000)
 }
+
+func TestALauncherThatIsSilentInARecoveryChangesNoAllocation(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		s, run := working(t)
+		launcher := &pb.Launcher{AgeMs: 100_000}
+		run.Connected, run.Died = 0, 1
+		supervise(s, launcher, 2*time.Second)
+		s.pass(8 * time.Second)
+		if launcher.AgeMs += 8000; newLeader {
+			s.lead(s.c.cat)
+		}
+		supervise(s, launcher, 20*time.Second)
+		resume(s)
+		requireSheet(s, 1, 2, seconds{timesheet.Work: 60, timesheet.Checkpoints: 3, timesheet.Redone: 38, timesheet.Relaunches: 35})
+		require.InDelta(t, 35_000, s.verdict().Runtime.LastRecoveryMs, 2000)
+	}
+}
+
+func TestAFailureInAnAllocationsStartUpCostsTheNextStartUp(t *testing.T) {
+	s, run := working(t)
+	s.ask(&pb.Command{Verb: pb.Command_HALT})
+	worked := float64(s.c.clock.Sheet().SpentMs[timesheet.Work]) / 1000
+	s.capture(run)()
+	s.pass(time.Second)
+	run.Connected = 0
+	s.pass(time.Second)
+	powerCut(s, time.Hour, "second")
+	launcher := &pb.Launcher{}
+	supervise(s, launcher, 200*time.Second)
+	launcher.FailedRun, launcher.Failure = "killed", "lost a rack"
+	supervise(s, launcher, 300*time.Second)
+	resume(s)
+	requireSheet(s, 1, 5, seconds{timesheet.Work: worked, timesheet.Checkpoints: 3, timesheet.Queue: 3600, timesheet.AllocationChanges: 202, timesheet.Relaunches: 305})
+	require.Equal(t, "lost a rack", s.c.clock.Sheet().LastFailures[0].Detail)
+}
+
+func TestNodeHoursCountTheSparesAndNotTheQueue(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	launcher := &pb.Launcher{Nodes: 3}
+	supervise(s, launcher, 20*time.Second)
+	run := s.launch("run1")
+	supervise(s, launcher, 100*time.Second)
+	s.ask(&pb.Command{Verb: pb.Command_HALT})
+	s.capture(run)()
+	s.pass(time.Second)
+	run.Connected = 0
+	s.pass(time.Second)
+	first := s.verdict().Runtime
+	require.InDelta(t, 3*(20+float64(first.Ms)/1000), 3600*first.NodeHours, 4)
+	require.InDelta(t, 20+float64(first.WorkMs)/1000, 3600*first.WorkNodeHours, 2)
+
+	powerCut(s, time.Hour, "second")
+	supervise(s, &pb.Launcher{Nodes: 5, AgeMs: 10_000}, 50*time.Second)
+	require.InDelta(t, 5*60, 3600*(s.verdict().Runtime.NodeHours-first.NodeHours), 10)
+	require.False(t, s.verdict().Runtime.NodeHoursEstimated)
+}
+
+func TestNodeHoursUnderAnEarlierReleaseAreEstimated(t *testing.T) {
+	s, _ := working(t)
+	powerCut(s, time.Hour, "second")
+	old := s.c.cat.Next.Timesheet
+	old.HeldNodes, old.HeldNodeMs, old.WorkNodeMs = 0, 0, 0
+	s.lead(s.c.cat)
+	s.pass(5 * time.Second)
+	r := s.verdict().Runtime
+	require.True(t, r.NodeHoursEstimated)
+	require.InDelta(t, float64(r.Ms)/1000, 3600*r.NodeHours, 3)
+}
+
+func TestNodeHoursCountASuccessorThatWaits(t *testing.T) {
+	s := offered(t)
+	before := s.verdict().Runtime
+	s.pass(time.Minute)
+	after := s.verdict().Runtime
+	require.Greater(t, after.Ms, before.Ms)
+	require.InDelta(t, len(s.ups)+1, 3.6e6*(after.NodeHours-before.NodeHours)/float64(after.Ms-before.Ms), 0.01)
+}

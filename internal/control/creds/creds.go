@@ -106,6 +106,19 @@ func Check(ctx context.Context, s store.Store) error {
 	return vaultOf(s).check(ctx, config.Certificates[0])
 }
 
+// BarsStart returns why agents would now refuse the store's credentials, or nil if they would not, or if that is not known.
+// Those that run do not look again. Only the store's owner can tell, and only where the key lies in the store.
+func BarsStart(ctx context.Context, s store.Store) error {
+	if s.Properties().Owners == nil || store.CheckWriter(ctx, s, Key) != nil {
+		return nil //nolint:nilerr // to another user, any store is a stranger's
+	}
+	err := Check(ctx, s)
+	if code := errcode.CodeOf(err); code == errcode.Denied || code == errcode.Invalid {
+		return err
+	}
+	return nil
+}
+
 func create(ctx context.Context, s store.Store) (*tls.Config, error) {
 	if err := vaultOf(s).create(ctx); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("create credentials: %w", err)

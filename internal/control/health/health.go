@@ -24,6 +24,7 @@ type Summary struct {
 	Problems []string `json:"problems"` // worst first
 	Running  bool     `json:"running"`
 	State    string   `json:"state"`    // one of States
+	Told     string   `json:"told"`     // how `kedge run` has said that the job ended, if it has
 	Handover string   `json:"handover"` // empty unless one is under way
 
 	Saved   *Point `json:"newest_saved"` // what a restore would take now

@@ -39,3 +39,22 @@ func Incidents(events []*pb.Event, t *pb.Timesheet) []*pb.Event {
 	slices.SortStableFunc(all, func(a, b *pb.Event) int { return cmp.Or(cmp.Compare(a.UnixMs, b.UnixMs), cause(b)-cause(a)) })
 	return all
 }
+
+// Outcomes returns a function that says how an event of damage or loss is over, or "" if it is not.
+func Outcomes(s *pb.Status) func(*pb.Event) string {
+	kept, whole := map[uint64]*pb.CheckpointInfo{}, s.Waiting == "" && !s.Gathering
+	for _, k := range s.Checkpoints {
+		kept[k.Id] = k
+		whole = whole && k.State != "lost" && k.BundlesShort+k.BundlesUnreachable == 0
+	}
+	return func(e *pb.Event) string {
+		switch k := kept[e.Id]; {
+		case e.Kind != "damage" && e.Kind != "lost":
+		case e.Id == 0 && e.Kind == "damage" && whole: // a node's copy, which may have been of several checkpoints
+			return "all kept checkpoints are whole again"
+		case k.GetState() == "durable":
+			return "mended"
+		}
+		return ""
+	}
+}

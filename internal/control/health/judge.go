@@ -20,22 +20,11 @@ const (
 	// Once a save is overdue, this many skips in a row mean that saving has stopped, and so does this much time.
 	hopelessSkips = 3
 	hopelessMs    = int64(time.Hour / time.Millisecond)
-	// slowStartMs is how long a job may take from its launch to its first restore or checkpoint.
-	slowStartMs = int64(15 * time.Minute / time.Millisecond)
 	// unansweredMs is how long a leader vouches for nodes that owe it an answer. On a slow network it waits far longer for them.
 	unansweredMs = 2000
 	// stuckDrainMs is how long the store may get nothing while a checkpoint waits for it.
 	stuckDrainMs = int64(2 * time.Minute / time.Millisecond)
 )
-
-// The states of a job besides those of package notice.
-const (
-	Broken = "broken" // its run lost a rank or a node, and no other has begun
-	Idle   = "idle"   // no run is going on, and `kedge run` has not said why
-)
-
-// States lists every state of a job.
-var States = append([]string{Broken, Idle}, jobstate.States...)
 
 // note records a problem if it applies. Critical ones are noted first.
 func (m *Summary) note(level string, applies bool, format string, args ...any) {
@@ -60,6 +49,8 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 	m.note(Critical, s.StoreError != "" && s.RollingBack, "a rollback waits for the store, so nothing can be restored")
 	m.judgeSaving(s, saved)
 
+	m.judgeLaunches(s)
+	m.note(Warning, s.StartBarred != "", startBarred, s.StartBarred)
 	m.note(Warning, s.StoreError == "" && s.RollingBack, "a rollback has yet to take effect, and no restore begins before then")
 	m.note(Warning, !serving && whole, "the job goes on, but a restore would wait: the cluster is %s", s.Waiting)
 	m.note(Warning, serving && s.Gathering && !whole && s.Run != nil, "the leader is new, and has yet to hear from all nodes")
@@ -85,54 +76,11 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 	m.judgeLosses(s)
 	m.judgeRoom(s, saved)
 	m.judgeNodes(s)
-	m.note(Warning, m.State == Idle && s.Notice != nil && s.Run.GetNumber() <= s.Notice.Run && s.NowUnixMs-s.Notice.UnixMs > slowStartMs,
-		"`kedge run` launched the job %s ago, and no rank has restored or saved", Span(s.NowUnixMs-s.Notice.GetUnixMs()))
 	m.note(Warning, s.StoreError != "" && !s.RollingBack && m.Running && saved != nil && s.Run.RestoredId == 0 && s.Run.LastId == 0,
 		"the run has yet to restore, and may be waiting for the store")
 	m.note(Warning, m.Running && !s.Run.Failed && s.Run.Connected < s.Run.Size, "only %d of %d ranks are connected", s.Run.GetConnected(), s.Run.GetSize())
 	m.note(Warning, m.SkipsInARow > 0, "%s skipped since the last one that was saved", Count(m.SkipsInARow, "checkpoint"))
 	m.note(Unknown, m.State == Unknown, "it is not known whether the job should be running: %s", s.Notice.GetReason())
-}
-
-// judgeJob sets the job's state, and notes one that stands still when it should run.
-func (m *Summary) judgeJob(s *pb.Status) {
-	said, failed := s.Notice.GetState(), s.Run.GetFailed() && !s.Run.GetEnded()
-	switch {
-	case m.Running && !failed:
-		m.State = jobstate.Running
-	case said != "" && said != jobstate.Running && (said != Unknown || !failed):
-		m.State = said
-		m.note(Critical, Halted(said), "%s", Told(s.Notice, s.NowUnixMs))
-	case failed && m.Running:
-		m.State = Broken
-		m.note(Critical, true, "the run has lost ranks, so nothing can be saved: %d of %d are connected", s.Run.Connected, s.Run.Size)
-	case failed:
-		m.State = Broken
-		m.note(Critical, true, "the run broke off, as a rank or a node died, and no other has begun")
-	default:
-		m.State = Idle
-	}
-}
-
-// Halted reports whether a job in this state stands still against its owner's will.
-func Halted(state string) bool {
-	return state == jobstate.Waiting || state == jobstate.OutOfNodes || state == jobstate.GaveUp
-}
-
-// Told puts a notice into words.
-func Told(n *pb.Notice, nowMs int64) string {
-	format := cmp.Or(map[string]string{
-		jobstate.Running:    "`kedge run` launched the job %s ago, and has not said that it ended",
-		jobstate.Waiting:    "the job has stood still for %s",
-		jobstate.Finished:   "the job finished %s ago",
-		jobstate.OutOfNodes: "the job stopped %s ago for want of nodes",
-		jobstate.GaveUp:     "`kedge run` gave up %s ago",
-	}[n.State], "the job stopped %s ago")
-	text := fmt.Sprintf(format, Span(nowMs-n.UnixMs))
-	if n.Reason == "" || n.State == jobstate.Running || n.State == jobstate.Finished {
-		return text
-	}
-	return text + ": " + n.Reason
 }
 
 func (m *Summary) judgeSaving(s *pb.Status, saved *pb.CheckpointInfo) {
@@ -200,7 +148,7 @@ func (m *Summary) judgeNodes(s *pb.Status) {
 	m.note(Warning, m.State == jobstate.Running && !s.Gathering && m.Spares == 0 && !pooled && m.NodesUp < m.Nodes,
 		"no spare is left: %d of %d nodes are up, so the job would have to wait if another failed", m.NodesUp, m.Nodes)
 	m.note(Warning, m.Disk.FullestShare > fullDisk, "the disk of %s is %.0f%% full", m.Disk.Fullest, 100*m.Disk.FullestShare)
-	m.note(Warning, m.State == Idle && s.Run == nil && s.RanksWaiting > 0, "the cluster has not taken up the run of %s that it can see", Count(s.RanksWaiting, "rank"))
+	m.note(Warning, (m.State == Idle || m.State == jobstate.Starting) && s.Run == nil && s.RanksWaiting > 0, "the cluster has not taken up the run of %s that it can see", Count(s.RanksWaiting, "rank"))
 }
 
 // judgePins notes pins that were skipped, or that the store lacks and may never get.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -121,4 +122,36 @@ func TestHealthyNodesGetNoBlame(t *testing.T) {
 	skip(s, 2, "partner", "node5")
 	skip(s, 1, "rank", "node0")
 	require.Equal(t, []string{"node3"}, blamed(s))
+}
+
+func TestALaunchThatIsUnderWayIsToldFromOneThatIsDead(t *testing.T) {
+	launched := func(s *pb.Status) {
+		s.Run.Connected, s.Supervised, s.Notice = 0, true, &pb.Notice{State: jobstate.Running, UnixMs: s.NowUnixMs}
+	}
+	for want, change := range map[string]func(*pb.Status){
+		"ok starting":                       func(*pb.Status) {},
+		"ok idle":                           func(s *pb.Status) { s.Run.Number = 1 },
+		"warning recovering `kedge run` is": func(s *pb.Status) { s.Run.Failed = true },
+		"warning running the job has failed 2 times":         func(s *pb.Status) { s.Run.Connected, s.FailuresInARow = 8, 2 },
+		"warning starting the next agents will refuse":       func(s *pb.Status) { s.StartBarred = "why" },
+		"critical recovering the job has not worked for 20m": func(s *pb.Status) { s.Run.Failed, s.Timesheet.RecoveryMs = true, 20*minute },
+		"critical broken the run broke off":                  func(s *pb.Status) { s.Run.Failed, s.Supervised = true, false },
+		"critical broken no rank is running":                 func(s *pb.Status) { s.Supervised, s.UnsupervisedMs = false, 11_000 },
+	} {
+		s := healthtest.Healthy(8, 4)
+		launched(s)
+		change(s)
+		m := health.Summarize(s)
+		got := m.Level + " " + m.State + " " + strings.Join(m.Problems, "; ")
+		require.True(t, strings.HasPrefix(got, want), "%q, not %q", got, want)
+	}
+}
+
+func TestAStartThatHasFallenSilentIsCritical(t *testing.T) {
+	for ago, want := range map[time.Duration]string{time.Second: jobstate.Starting, time.Minute: health.Broken} {
+		n := &pb.Notice{State: jobstate.Starting, UnixMs: time.Now().Add(-ago).UnixMilli()}
+		o := health.OutageOf(&health.Silence{Cause: errors.New("no leader answers"), Notice: n})
+		require.Equal(t, want, o.State)
+		require.Equal(t, want == health.Broken, o.Level == health.Critical)
+	}
 }

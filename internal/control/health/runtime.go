@@ -1,6 +1,8 @@
 package health
 
 import (
+	"time"
+
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/timesheet"
 )
@@ -16,6 +18,14 @@ type Runtime struct {
 	Lost    float64 `json:"lost"`     // as a share of Ms
 	Losses  []Loss  `json:"losses"`   // the parts of LostMs
 	QueueMs int64   `json:"queue_ms"` // no part of Ms
+
+	// Spares and both sides of a hand-over count. They are 0 until a leader of this release has counted them.
+	NodeHours          float64 `json:"node_hours"`
+	WorkNodeHours      float64 `json:"work_node_hours"`      // what the same steps take with no loss and no spare
+	NodeHoursLost      float64 `json:"node_hours_lost"`      // the rest, as a share of NodeHours
+	NodeHoursEstimated bool    `json:"node_hours_estimated"` // they lack the spares of the time under an earlier release
+
+	LastRecoveryMs int64 `json:"last_recovery_ms"` // from a failure until the job worked again; 0: it has had none
 
 	Failures uint64 `json:"failures"`
 	Unseen   string `json:"unseen"` // what is lost too, but counts as work
@@ -49,6 +59,11 @@ func RuntimeOf(t *pb.Timesheet) *Runtime {
 			loss(timesheet.AllocationChanges, "allocation_changes", "changes of allocation"),
 		},
 		Unseen: "slowdown through memory or the network, and set-up after a restore",
+	}
+	if r.LastRecoveryMs = s.LastRecoveryMs; s.HeldNodeMs > 0 {
+		hourMs := float64(time.Hour.Milliseconds())
+		r.NodeHours, r.WorkNodeHours = float64(s.HeldNodeMs)/hourMs, float64(min(max(0, s.WorkNodeMs), s.HeldNodeMs))/hourMs
+		r.NodeHoursLost, r.NodeHoursEstimated = 1-r.WorkNodeHours/r.NodeHours, s.HeldEstimated
 	}
 	if s.Watched {
 		r.Unseen = "the program's first start-up and its writing of restart files, and slowdown"

@@ -20,6 +20,7 @@ import (
 
 // The states of a job.
 const (
+	Starting   = "starting"     // a `kedge run` has begun, and has yet to launch it
 	Running    = "running"      // it is launched, or about to be
 	Waiting    = "waiting"      // it stands still until a node or the cluster returns
 	Finished   = "finished"     // it has done its work
@@ -29,7 +30,7 @@ const (
 )
 
 // States lists them all.
-var States = []string{Running, Waiting, Finished, Stopped, OutOfNodes, GaveUp}
+var States = []string{Starting, Running, Waiting, Finished, Stopped, OutOfNodes, GaveUp}
 
 const key = "notice"
 
@@ -43,6 +44,10 @@ func Post(ctx context.Context, st store.Store, last *pb.Status, state, reason st
 
 // PostWith is Post for a launcher that has more to say. It fills in the notice's time, run and ID.
 func PostWith(ctx context.Context, st store.Store, last *pb.Status, n *pb.Notice) error {
+	return write(ctx, st, key, last, n)
+}
+
+func write(ctx context.Context, st store.Store, key string, last *pb.Status, n *pb.Notice) error {
 	if err := setup.Check(ctx, st); err != nil { // the write would make a directory where a store has been moved away
 		return err
 	}
@@ -64,7 +69,9 @@ func PostWith(ctx context.Context, st store.Store, last *pb.Status, n *pb.Notice
 }
 
 // Last returns the store's notice, however old, or nil if it has none.
-func Last(ctx context.Context, st store.Store) (*pb.Notice, error) {
+func Last(ctx context.Context, st store.Store) (*pb.Notice, error) { return load(ctx, st, key) }
+
+func load(ctx context.Context, st store.Store, key string) (*pb.Notice, error) {
 	data, err := st.Get(ctx, key)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil //nolint:nilnil // most jobs that `kedge run` did not launch have none
@@ -81,9 +88,9 @@ func Last(ctx context.Context, st store.Store) (*pb.Notice, error) {
 	return n, nil
 }
 
-// Read is Last, or nil if the job has gone on since.
+// Read is Last or the aside that follows it, or nil if the job has gone on since.
 func Read(ctx context.Context, st store.Store) (*pb.Notice, error) {
-	n, err := Last(ctx, st)
+	n, err := lastWord(ctx, st)
 	if n == nil {
 		return nil, err
 	}

@@ -36,3 +36,32 @@ func TestANoticeLastsUntilTheJobGoesOn(t *testing.T) {
 	require.Nil(t, after(&pb.Ledger{Run: 7, Floor: 13}), "a later run saved")
 	require.Nil(t, after(&pb.Ledger{Run: 7, ResetAt: 13}))
 }
+
+func TestAnAsideStandsUntilTheNextNoticeAndHidesNone(t *testing.T) {
+	ctx := t.Context()
+	st, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	defer st.Close()
+	require.NoError(t, ledger.Append(ctx, st, &pb.Ledger{Number: 1, Epoch: 1, Claims: []uint64{1}}))
+	// states returns what the next `kedge run` is told, and what the status is.
+	states := func() []string {
+		last, err := jobstate.Last(ctx, st)
+		require.NoError(t, err)
+		shown, err := jobstate.Read(ctx, st)
+		require.NoError(t, err)
+		return []string{last.GetState(), shown.GetState()}
+	}
+	require.NoError(t, jobstate.PostAside(ctx, st, jobstate.GaveUp, "no program"))
+	require.Equal(t, []string{"", jobstate.GaveUp}, states())
+
+	require.NoError(t, jobstate.Post(ctx, st, nil, jobstate.Running, ""))
+	require.NoError(t, jobstate.PostAside(ctx, st, jobstate.GaveUp, "another has the job"))
+	require.Equal(t, []string{jobstate.Running, jobstate.Running}, states())
+	require.NoError(t, jobstate.Post(ctx, st, nil, jobstate.Finished, ""))
+	require.Equal(t, []string{jobstate.Finished, jobstate.Finished}, states())
+
+	require.NoError(t, jobstate.PostAside(ctx, st, jobstate.Starting, ""))
+	require.Equal(t, []string{jobstate.Finished, jobstate.Starting}, states())
+	require.NoError(t, jobstate.WithdrawAside(ctx, st))
+	require.Equal(t, []string{jobstate.Finished, jobstate.Finished}, states())
+}

@@ -380,15 +380,18 @@ func (x *Stage) GetRanks() []*Span {
 
 // Launcher is what only `kedge run` knows of where the job's time goes.
 type Launcher struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AgeMs         int64                  `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`            // since it started
-	FailedRun     string                 `protobuf:"bytes,2,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"` // the run of its last launch that failed
-	Watches       bool                   `protobuf:"varint,3,opt,name=watches,proto3" json:"watches,omitempty"`                     // the program does not call Kedge
-	SetStep       int64                  `protobuf:"varint,4,opt,name=set_step,json=setStep,proto3" json:"set_step,omitempty"`      // of the last of its sets whose save has begun
-	SetAgeMs      int64                  `protobuf:"varint,5,opt,name=set_age_ms,json=setAgeMs,proto3" json:"set_age_ms,omitempty"` // since the program wrote that
-	Name          string                 `protobuf:"bytes,200,opt,name=name,proto3" json:"name,omitempty"`                          // which no other has
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AgeMs          int64                  `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`                                  // since it started
+	FailedRun      string                 `protobuf:"bytes,2,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"`                       // the run of its last launch that failed
+	Watches        bool                   `protobuf:"varint,3,opt,name=watches,proto3" json:"watches,omitempty"`                                           // the program does not call Kedge
+	SetStep        int64                  `protobuf:"varint,4,opt,name=set_step,json=setStep,proto3" json:"set_step,omitempty"`                            // of the last of its sets whose save has begun
+	SetAgeMs       int64                  `protobuf:"varint,5,opt,name=set_age_ms,json=setAgeMs,proto3" json:"set_age_ms,omitempty"`                       // since the program wrote that
+	Name           string                 `protobuf:"bytes,200,opt,name=name,proto3" json:"name,omitempty"`                                                // which no other has
+	Failure        string                 `protobuf:"bytes,201,opt,name=failure,proto3" json:"failure,omitempty"`                                          // why failed_run failed
+	FailuresInARow uint32                 `protobuf:"varint,202,opt,name=failures_in_a_row,json=failuresInARow,proto3" json:"failures_in_a_row,omitempty"` // of its launches, since the job last saved
+	Nodes          uint32                 `protobuf:"varint,203,opt,name=nodes,proto3" json:"nodes,omitempty"`                                             // that its allocation holds, with the spares and those that are down
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Launcher) Reset() {
@@ -461,6 +464,27 @@ func (x *Launcher) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Launcher) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *Launcher) GetFailuresInARow() uint32 {
+	if x != nil {
+		return x.FailuresInARow
+	}
+	return 0
+}
+
+func (x *Launcher) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
 }
 
 type Answer struct {
@@ -773,7 +797,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\">\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
-	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\"\xa8\x01\n" +
+	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\"\x86\x02\n" +
 	"\bLauncher\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x1d\n" +
 	"\n" +
@@ -782,7 +806,10 @@ const file_operator_proto_rawDesc = "" +
 	"\bset_step\x18\x04 \x01(\x03R\asetStep\x12\x1c\n" +
 	"\n" +
 	"set_age_ms\x18\x05 \x01(\x03R\bsetAgeMs\x12\x13\n" +
-	"\x04name\x18\xc8\x01 \x01(\tR\x04name\"\xf1\x01\n" +
+	"\x04name\x18\xc8\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\afailure\x18\xc9\x01 \x01(\tR\afailure\x12*\n" +
+	"\x11failures_in_a_row\x18\xca\x01 \x01(\rR\x0efailuresInARow\x12\x15\n" +
+	"\x05nodes\x18\xcb\x01 \x01(\rR\x05nodes\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +

@@ -73,6 +73,9 @@ type Status struct {
 	Successors      []*Successor           `protobuf:"bytes,141,rep,name=successors,proto3" json:"successors,omitempty"`                                       // by name
 	Handover        *HandoverStatus        `protobuf:"bytes,142,opt,name=handover,proto3" json:"handover,omitempty"`                                           // set until the store log has released the donors
 	MissedDonors    []string               `protobuf:"bytes,149,rep,name=missed_donors,json=missedDonors,proto3" json:"missed_donors,omitempty"`               // as in Ledger
+	UnsupervisedMs  int64                  `protobuf:"varint,200,opt,name=unsupervised_ms,json=unsupervisedMs,proto3" json:"unsupervised_ms,omitempty"`        // since a `kedge run` last asked for the status, or since this leader began
+	FailuresInARow  uint32                 `protobuf:"varint,201,opt,name=failures_in_a_row,json=failuresInARow,proto3" json:"failures_in_a_row,omitempty"`    // as in Launcher
+	StartBarred     string                 `protobuf:"bytes,202,opt,name=start_barred,json=startBarred,proto3" json:"start_barred,omitempty"`                  // why the next agents would refuse to start; added by the command that asked
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -443,6 +446,27 @@ func (x *Status) GetMissedDonors() []string {
 	return nil
 }
 
+func (x *Status) GetUnsupervisedMs() int64 {
+	if x != nil {
+		return x.UnsupervisedMs
+	}
+	return 0
+}
+
+func (x *Status) GetFailuresInARow() uint32 {
+	if x != nil {
+		return x.FailuresInARow
+	}
+	return 0
+}
+
+func (x *Status) GetStartBarred() string {
+	if x != nil {
+		return x.StartBarred
+	}
+	return ""
+}
+
 // Successor is an allocation whose agents wait to take the job over.
 type Successor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -600,7 +624,7 @@ func (x *HandoverStatus) GetGivenBack() bool {
 // Notice is what `kedge run` last said of the job. It is kept in the store, so it outlasts the agents.
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"` // running, waiting, finished, stopped, out-of-nodes or gave-up
+	State         string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"` // starting, running, waiting, finished, stopped, out-of-nodes or gave-up
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	UnixMs        int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Run           uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                 // the newest run's number at that time
@@ -609,9 +633,10 @@ type Notice struct {
 	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`                           // ranks may have outlived their launch, and no later one has taken their outputs over
 	StartUpMs     int64                  `protobuf:"varint,20,opt,name=start_up_ms,json=startUpMs,proto3" json:"start_up_ms,omitempty"` // from a launch until the ranks asked for their state, when they last restored one
 	Left          *Left                  `protobuf:"bytes,150,opt,name=left,proto3" json:"left,omitempty"`
-	Closed        bool                   `protobuf:"varint,170,opt,name=closed,proto3" json:"closed,omitempty"`   // the last run came to its own end, so the job may have nothing left to do
-	Reached       *Outcome               `protobuf:"bytes,172,opt,name=reached,proto3" json:"reached,omitempty"`  // the newest checkpoint after the last run
-	Offered       bool                   `protobuf:"varint,171,opt,name=offered,proto3" json:"offered,omitempty"` // it has stopped only for a hand-over, and the store log says whether that was made
+	Closed        bool                   `protobuf:"varint,170,opt,name=closed,proto3" json:"closed,omitempty"`                                      // the last run came to its own end, so the job may have nothing left to do
+	Reached       *Outcome               `protobuf:"bytes,172,opt,name=reached,proto3" json:"reached,omitempty"`                                     // the newest checkpoint after the last run
+	Offered       bool                   `protobuf:"varint,171,opt,name=offered,proto3" json:"offered,omitempty"`                                    // it has stopped only for a hand-over, and the store log says whether that was made
+	FollowsUnixMs int64                  `protobuf:"varint,200,opt,name=follows_unix_ms,json=followsUnixMs,proto3" json:"follows_unix_ms,omitempty"` // of an aside: the time of the notice that it stands in for, or 0 if the store has none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +755,13 @@ func (x *Notice) GetOffered() bool {
 	return false
 }
 
+func (x *Notice) GetFollowsUnixMs() int64 {
+	if x != nil {
+		return x.FollowsUnixMs
+	}
+	return 0
+}
+
 // Left is a checkpoint that `kedge run --same-nodes` has left on the disks of some nodes, and not in the store.
 type Left struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -816,6 +848,7 @@ type NodeStatus struct {
 	Troubles      uint32                 `protobuf:"varint,142,opt,name=troubles,proto3" json:"troubles,omitempty"`                       // the times that it or its domain has lately been away or sick
 	Heard         bool                   `protobuf:"varint,143,opt,name=heard,proto3" json:"heard,omitempty"`                             // it is down only for a bad network, and other nodes still hear it
 	Endings       *Endings               `protobuf:"bytes,170,opt,name=endings,proto3" json:"endings,omitempty"`
+	Forgotten     bool                   `protobuf:"varint,200,opt,name=forgotten,proto3" json:"forgotten,omitempty"` // it has been down for so long that it is no longer a member
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1042,13 @@ func (x *NodeStatus) GetEndings() *Endings {
 		return x.Endings
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetForgotten() bool {
+	if x != nil {
+		return x.Forgotten
+	}
+	return false
 }
 
 type RunStatus struct {
@@ -1555,7 +1595,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xfa\r\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xf4\x0e\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1622,7 +1662,10 @@ const file_status_proto_rawDesc = "" +
 	"successors\x18\x8d\x01 \x03(\v2\x10.kedge.SuccessorR\n" +
 	"successors\x122\n" +
 	"\bhandover\x18\x8e\x01 \x01(\v2\x15.kedge.HandoverStatusR\bhandover\x12$\n" +
-	"\rmissed_donors\x18\x95\x01 \x03(\tR\fmissedDonorsB\x0e\n" +
+	"\rmissed_donors\x18\x95\x01 \x03(\tR\fmissedDonors\x12(\n" +
+	"\x0funsupervised_ms\x18\xc8\x01 \x01(\x03R\x0eunsupervisedMs\x12*\n" +
+	"\x11failures_in_a_row\x18\xc9\x01 \x01(\rR\x0efailuresInARow\x12\"\n" +
+	"\fstart_barred\x18\xca\x01 \x01(\tR\vstartBarredB\x0e\n" +
 	"\f_memory_modeB\x13\n" +
 	"\x11_store_free_bytesJ\x04\bP\x10Q\"e\n" +
 	"\tSuccessor\x12\x1e\n" +
@@ -1639,7 +1682,7 @@ const file_status_proto_rawDesc = "" +
 	"\aunasked\x18\x05 \x01(\bR\aunasked\x12#\n" +
 	"\runattended_ms\x18\x06 \x01(\x03R\funattendedMs\x12\x1d\n" +
 	"\n" +
-	"given_back\x18\a \x01(\bR\tgivenBack\"\xcf\x02\n" +
+	"given_back\x18\a \x01(\bR\tgivenBack\"\xf8\x02\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1653,11 +1696,12 @@ const file_status_proto_rawDesc = "" +
 	"\x04left\x18\x96\x01 \x01(\v2\v.kedge.LeftR\x04left\x12\x17\n" +
 	"\x06closed\x18\xaa\x01 \x01(\bR\x06closed\x12)\n" +
 	"\areached\x18\xac\x01 \x01(\v2\x0e.kedge.OutcomeR\areached\x12\x19\n" +
-	"\aoffered\x18\xab\x01 \x01(\bR\aofferedJ\x04\b<\x10A\"@\n" +
+	"\aoffered\x18\xab\x01 \x01(\bR\aoffered\x12'\n" +
+	"\x0ffollows_unix_ms\x18\xc8\x01 \x01(\x03R\rfollowsUnixMsJ\x04\b<\x10A\"@\n" +
 	"\x04Left\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\xdb\x05\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\xfa\x05\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -1686,7 +1730,8 @@ const file_status_proto_rawDesc = "" +
 	"sickDomain\x12\x1b\n" +
 	"\btroubles\x18\x8e\x01 \x01(\rR\btroubles\x12\x15\n" +
 	"\x05heard\x18\x8f\x01 \x01(\bR\x05heard\x12)\n" +
-	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\"\xea\x03\n" +
+	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\x12\x1d\n" +
+	"\tforgotten\x18\xc8\x01 \x01(\bR\tforgotten\"\xea\x03\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +

@@ -86,39 +86,47 @@ func (Timesheet_Account) EnumDescriptor() ([]byte, []int) {
 
 // Timesheet puts each millisecond since the job's first run in one account.
 type Timesheet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SpentMs       []int64                `protobuf:"varint,1,rep,packed,name=spent_ms,json=spentMs,proto3" json:"spent_ms,omitempty"`        // by Account
-	Open          Timesheet_Account      `protobuf:"varint,2,opt,name=open,proto3,enum=kedge.Timesheet_Account" json:"open,omitempty"`       // the one that time goes to now
-	OpenMs        int64                  `protobuf:"varint,3,opt,name=open_ms,json=openMs,proto3" json:"open_ms,omitempty"`                  // and for how long it has
-	SinceUnixMs   int64                  `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"` // for display only
-	UntilUnixMs   int64                  `protobuf:"varint,5,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"` // by the clock of the leader that wrote this
-	Partial       bool                   `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`                              // the job had saved before it began, as under release 0.4.0
-	ResetAt       uint64                 `protobuf:"varint,7,opt,name=reset_at,json=resetAt,proto3" json:"reset_at,omitempty"`               // as in Ledger; with another, this is an earlier job's
-	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // rises with each one that a leader logs
-	Epoch         uint64                 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Allocation    string                 `protobuf:"bytes,10,opt,name=allocation,proto3" json:"allocation,omitempty"`
-	Run           string                 `protobuf:"bytes,11,opt,name=run,proto3" json:"run,omitempty"`                               // the newest run's ID
-	RunNumber     uint64                 `protobuf:"varint,25,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"` // absent up to release 0.5.0, as are the fields from 24 on
-	Nodes         uint32                 `protobuf:"varint,12,opt,name=nodes,proto3" json:"nodes,omitempty"`                          // that had ranks when a run last worked
-	Watched       bool                   `protobuf:"varint,13,opt,name=watched,proto3" json:"watched,omitempty"`                      // its ranks are watchers, whose waits do not hold the program up
-	WaitedMs      int64                  `protobuf:"varint,14,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`    // as in its RunReports, as far as that is booked
-	SetLagMs      int64                  `protobuf:"varint,23,opt,name=set_lag_ms,json=setLagMs,proto3" json:"set_lag_ms,omitempty"`  // how long before its call the last of a watched program's sets was written
-	Head          uint64                 `protobuf:"varint,15,opt,name=head,proto3" json:"head,omitempty"`                            // the checkpoint that was last committed or restored
-	HeadWorkMs    int64                  `protobuf:"varint,16,opt,name=head_work_ms,json=headWorkMs,proto3" json:"head_work_ms,omitempty"`
-	StepMs        float64                `protobuf:"fixed64,26,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`                                // a watched program's work for each step, between its last two checkpoints of one launch
-	StartUp       Timesheet_Account      `protobuf:"varint,27,opt,name=start_up,json=startUp,proto3,enum=kedge.Timesheet_Account" json:"start_up,omitempty"` // the one that the last restore's start-up goes to
-	Starting      bool                   `protobuf:"varint,28,opt,name=starting,proto3" json:"starting,omitempty"`                                           // from that restore until the next checkpoint
-	StartUpMs     int64                  `protobuf:"varint,29,opt,name=start_up_ms,json=startUpMs,proto3" json:"start_up_ms,omitempty"`                      // work that includes start-ups, until step_ms is known
-	StartUpSteps  float64                `protobuf:"fixed64,30,opt,name=start_up_steps,json=startUpSteps,proto3" json:"start_up_steps,omitempty"`            // the steps of that work
-	Parted        bool                   `protobuf:"varint,17,opt,name=parted,proto3" json:"parted,omitempty"`                                               // the run was done with its work when it took head
-	UnwatchedMs   int64                  `protobuf:"varint,18,opt,name=unwatched_ms,json=unwatchedMs,proto3" json:"unwatched_ms,omitempty"`                  // since head, time for which no leader has left word
-	Unwatched     Timesheet_Account      `protobuf:"varint,19,opt,name=unwatched,proto3,enum=kedge.Timesheet_Account" json:"unwatched,omitempty"`            // where the last of that went
-	Failures      uint64                 `protobuf:"varint,20,opt,name=failures,proto3" json:"failures,omitempty"`
-	LastFailures  []*Failure             `protobuf:"bytes,21,rep,name=last_failures,json=lastFailures,proto3" json:"last_failures,omitempty"` // oldest first
-	FailedRun     string                 `protobuf:"bytes,22,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"`          // set from a failure until the job works again
-	FailedLaunch  string                 `protobuf:"bytes,24,opt,name=failed_launch,json=failedLaunch,proto3" json:"failed_launch,omitempty"` // the last of which `kedge run` has said that it failed
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SpentMs      []int64                `protobuf:"varint,1,rep,packed,name=spent_ms,json=spentMs,proto3" json:"spent_ms,omitempty"`        // by Account
+	Open         Timesheet_Account      `protobuf:"varint,2,opt,name=open,proto3,enum=kedge.Timesheet_Account" json:"open,omitempty"`       // the one that time goes to now
+	OpenMs       int64                  `protobuf:"varint,3,opt,name=open_ms,json=openMs,proto3" json:"open_ms,omitempty"`                  // and for how long it has
+	SinceUnixMs  int64                  `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"` // for display only
+	UntilUnixMs  int64                  `protobuf:"varint,5,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"` // by the clock of the leader that wrote this
+	Partial      bool                   `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`                              // the job had saved before it began, as under release 0.4.0
+	ResetAt      uint64                 `protobuf:"varint,7,opt,name=reset_at,json=resetAt,proto3" json:"reset_at,omitempty"`               // as in Ledger; with another, this is an earlier job's
+	Version      uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // rises with each one that a leader logs
+	Epoch        uint64                 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Allocation   string                 `protobuf:"bytes,10,opt,name=allocation,proto3" json:"allocation,omitempty"`
+	Run          string                 `protobuf:"bytes,11,opt,name=run,proto3" json:"run,omitempty"`                               // the newest run's ID
+	RunNumber    uint64                 `protobuf:"varint,25,opt,name=run_number,json=runNumber,proto3" json:"run_number,omitempty"` // absent up to release 0.5.0, as are the fields from 24 on
+	Nodes        uint32                 `protobuf:"varint,12,opt,name=nodes,proto3" json:"nodes,omitempty"`                          // that had ranks when a run last worked
+	Watched      bool                   `protobuf:"varint,13,opt,name=watched,proto3" json:"watched,omitempty"`                      // its ranks are watchers, whose waits do not hold the program up
+	WaitedMs     int64                  `protobuf:"varint,14,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`    // as in its RunReports, as far as that is booked
+	SetLagMs     int64                  `protobuf:"varint,23,opt,name=set_lag_ms,json=setLagMs,proto3" json:"set_lag_ms,omitempty"`  // how long before its call the last of a watched program's sets was written
+	Head         uint64                 `protobuf:"varint,15,opt,name=head,proto3" json:"head,omitempty"`                            // the checkpoint that was last committed or restored
+	HeadWorkMs   int64                  `protobuf:"varint,16,opt,name=head_work_ms,json=headWorkMs,proto3" json:"head_work_ms,omitempty"`
+	StepMs       float64                `protobuf:"fixed64,26,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`                                // a watched program's work for each step, between its last two checkpoints of one launch
+	StartUp      Timesheet_Account      `protobuf:"varint,27,opt,name=start_up,json=startUp,proto3,enum=kedge.Timesheet_Account" json:"start_up,omitempty"` // the one that the last restore's start-up goes to
+	Starting     bool                   `protobuf:"varint,28,opt,name=starting,proto3" json:"starting,omitempty"`                                           // from that restore until the next checkpoint
+	StartUpMs    int64                  `protobuf:"varint,29,opt,name=start_up_ms,json=startUpMs,proto3" json:"start_up_ms,omitempty"`                      // work that includes start-ups, until step_ms is known
+	StartUpSteps float64                `protobuf:"fixed64,30,opt,name=start_up_steps,json=startUpSteps,proto3" json:"start_up_steps,omitempty"`            // the steps of that work
+	Parted       bool                   `protobuf:"varint,17,opt,name=parted,proto3" json:"parted,omitempty"`                                               // the run was done with its work when it took head
+	UnwatchedMs  int64                  `protobuf:"varint,18,opt,name=unwatched_ms,json=unwatchedMs,proto3" json:"unwatched_ms,omitempty"`                  // since head, time for which no leader has left word
+	Unwatched    Timesheet_Account      `protobuf:"varint,19,opt,name=unwatched,proto3,enum=kedge.Timesheet_Account" json:"unwatched,omitempty"`            // where the last of that went
+	// These are absent up to release 0.6.0.
+	HeldNodes      uint32     `protobuf:"varint,202,opt,name=held_nodes,json=heldNodes,proto3" json:"held_nodes,omitempty"`             // now, with the spares and both sides of a hand-over
+	HeldNodeMs     int64      `protobuf:"varint,203,opt,name=held_node_ms,json=heldNodeMs,proto3" json:"held_node_ms,omitempty"`        // over the runtime and the job's first start-up
+	WorkNodeMs     int64      `protobuf:"varint,204,opt,name=work_node_ms,json=workNodeMs,proto3" json:"work_node_ms,omitempty"`        // of the nodes with ranks, over the work and that start-up
+	FirstStartMs   int64      `protobuf:"varint,206,opt,name=first_start_ms,json=firstStartMs,proto3" json:"first_start_ms,omitempty"`  // that start-up, until it is known how many nodes have ranks
+	HeldEstimated  bool       `protobuf:"varint,205,opt,name=held_estimated,json=heldEstimated,proto3" json:"held_estimated,omitempty"` // the time before they were counted is taken to have had no spares
+	Failures       uint64     `protobuf:"varint,20,opt,name=failures,proto3" json:"failures,omitempty"`
+	LastFailures   []*Failure `protobuf:"bytes,21,rep,name=last_failures,json=lastFailures,proto3" json:"last_failures,omitempty"`           // oldest first
+	FailedRun      string     `protobuf:"bytes,22,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"`                    // set from a failure until the job works again
+	RecoveryMs     int64      `protobuf:"varint,200,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`               // since the first of the failures that the job has yet to get over
+	LastRecoveryMs int64      `protobuf:"varint,201,opt,name=last_recovery_ms,json=lastRecoveryMs,proto3" json:"last_recovery_ms,omitempty"` // the same, when it last worked again
+	FailedLaunch   string     `protobuf:"bytes,24,opt,name=failed_launch,json=failedLaunch,proto3" json:"failed_launch,omitempty"`           // the last of which `kedge run` has said that it failed
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Timesheet) Reset() {
@@ -333,6 +341,41 @@ func (x *Timesheet) GetUnwatched() Timesheet_Account {
 	return Timesheet_QUEUE
 }
 
+func (x *Timesheet) GetHeldNodes() uint32 {
+	if x != nil {
+		return x.HeldNodes
+	}
+	return 0
+}
+
+func (x *Timesheet) GetHeldNodeMs() int64 {
+	if x != nil {
+		return x.HeldNodeMs
+	}
+	return 0
+}
+
+func (x *Timesheet) GetWorkNodeMs() int64 {
+	if x != nil {
+		return x.WorkNodeMs
+	}
+	return 0
+}
+
+func (x *Timesheet) GetFirstStartMs() int64 {
+	if x != nil {
+		return x.FirstStartMs
+	}
+	return 0
+}
+
+func (x *Timesheet) GetHeldEstimated() bool {
+	if x != nil {
+		return x.HeldEstimated
+	}
+	return false
+}
+
 func (x *Timesheet) GetFailures() uint64 {
 	if x != nil {
 		return x.Failures
@@ -352,6 +395,20 @@ func (x *Timesheet) GetFailedRun() string {
 		return x.FailedRun
 	}
 	return ""
+}
+
+func (x *Timesheet) GetRecoveryMs() int64 {
+	if x != nil {
+		return x.RecoveryMs
+	}
+	return 0
+}
+
+func (x *Timesheet) GetLastRecoveryMs() int64 {
+	if x != nil {
+		return x.LastRecoveryMs
+	}
+	return 0
 }
 
 func (x *Timesheet) GetFailedLaunch() string {
@@ -425,7 +482,8 @@ var File_timesheet_proto protoreflect.FileDescriptor
 
 const file_timesheet_proto_rawDesc = "" +
 	"\n" +
-	"\x0ftimesheet.proto\x12\x05kedge\"\xb9\b\n" +
+	"\x0ftimesheet.proto\x12\x05kedge\"\xbb\n" +
+	"\n" +
 	"\tTimesheet\x12\x19\n" +
 	"\bspent_ms\x18\x01 \x03(\x03R\aspentMs\x12,\n" +
 	"\x04open\x18\x02 \x01(\x0e2\x18.kedge.Timesheet.AccountR\x04open\x12\x17\n" +
@@ -458,11 +516,22 @@ const file_timesheet_proto_rawDesc = "" +
 	"\x0estart_up_steps\x18\x1e \x01(\x01R\fstartUpSteps\x12\x16\n" +
 	"\x06parted\x18\x11 \x01(\bR\x06parted\x12!\n" +
 	"\funwatched_ms\x18\x12 \x01(\x03R\vunwatchedMs\x126\n" +
-	"\tunwatched\x18\x13 \x01(\x0e2\x18.kedge.Timesheet.AccountR\tunwatched\x12\x1a\n" +
+	"\tunwatched\x18\x13 \x01(\x0e2\x18.kedge.Timesheet.AccountR\tunwatched\x12\x1e\n" +
+	"\n" +
+	"held_nodes\x18\xca\x01 \x01(\rR\theldNodes\x12!\n" +
+	"\fheld_node_ms\x18\xcb\x01 \x01(\x03R\n" +
+	"heldNodeMs\x12!\n" +
+	"\fwork_node_ms\x18\xcc\x01 \x01(\x03R\n" +
+	"workNodeMs\x12%\n" +
+	"\x0efirst_start_ms\x18\xce\x01 \x01(\x03R\ffirstStartMs\x12&\n" +
+	"\x0eheld_estimated\x18\xcd\x01 \x01(\bR\rheldEstimated\x12\x1a\n" +
 	"\bfailures\x18\x14 \x01(\x04R\bfailures\x123\n" +
 	"\rlast_failures\x18\x15 \x03(\v2\x0e.kedge.FailureR\flastFailures\x12\x1d\n" +
 	"\n" +
-	"failed_run\x18\x16 \x01(\tR\tfailedRun\x12#\n" +
+	"failed_run\x18\x16 \x01(\tR\tfailedRun\x12 \n" +
+	"\vrecovery_ms\x18\xc8\x01 \x01(\x03R\n" +
+	"recoveryMs\x12)\n" +
+	"\x10last_recovery_ms\x18\xc9\x01 \x01(\x03R\x0elastRecoveryMs\x12#\n" +
 	"\rfailed_launch\x18\x18 \x01(\tR\ffailedLaunch\"s\n" +
 	"\aAccount\x12\t\n" +
 	"\x05QUEUE\x10\x00\x12\b\n" +

@@ -3,6 +3,7 @@
 package timesheet
 
 import (
+	"cmp"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -84,6 +85,15 @@ func (s Sheet) add(a Account, ms int64) {
 		s.SpentMs = append(s.SpentMs, 0)
 	}
 	s.SpentMs[a] += ms
+	if a != Queue {
+		s.HeldNodeMs += ms * int64(s.HeldNodes)
+	}
+	if a == Work {
+		s.WorkNodeMs += ms * int64(s.Nodes)
+	}
+	if s.FailedRun != "" && (a == Relaunches || a == NodeWaits) {
+		s.RecoveryMs += ms
+	}
 	if n := len(s.LastFailures); n > 0 && s.FailedRun != "" && a != Work && a != Queue {
 		s.LastFailures[n-1].LostMs = max(0, s.LastFailures[n-1].LostMs+ms)
 	}
@@ -114,9 +124,25 @@ func (s Sheet) Turn(to Account, agoMs int64) {
 	if to != s.Open {
 		s.Open, s.OpenMs = to, s.Move(s.Open, to, min(agoMs, s.OpenMs))
 	}
-	if to == Work {
-		s.FailedRun = ""
+	if to == Work && s.FailedRun != "" {
+		s.FailedRun, s.LastRecoveryMs, s.RecoveryMs = "", cmp.Or(max(0, s.RecoveryMs), s.LastRecoveryMs), 0
 	}
+}
+
+// Hold says how many nodes the job holds from now on.
+func (s Sheet) Hold(nodes uint32) {
+	if s.HeldNodes == 0 && s.Runtime() > 0 { // an earlier release kept the sheet so far
+		s.HeldNodeMs, s.WorkNodeMs, s.HeldEstimated = s.Runtime()*int64(s.Nodes), s.Spent(Work)*int64(s.Nodes), true
+	}
+	s.HeldNodes = nodes
+}
+
+// StartAfter is for a new sheet. The job would need its first start-up without Kedge too, so that uses nodes, but is no part of the runtime.
+func (s Sheet) StartAfter(ms int64) { s.HeldNodeMs, s.FirstStartMs = ms*int64(s.HeldNodes), ms }
+
+// Employ says how many of the nodes have ranks from now on.
+func (s Sheet) Employ(nodes uint32) {
+	s.Nodes, s.WorkNodeMs, s.FirstStartMs = nodes, s.WorkNodeMs+s.FirstStartMs*int64(nodes), 0
 }
 
 // Fail counts a failure of the newest run, some time ago, unless that has done no work since its last, or had none left to do.

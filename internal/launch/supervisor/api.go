@@ -61,6 +61,13 @@ type History struct {
 	Unfinished bool          // the job's last run was cut short or stopped
 	Reached    *pb.Outcome   // the last checkpoint of a run that came to its end, unless the job has gone on since
 	Heir       string        // the allocation that has been offered the job, or has it
+	Failure    Failure       // the last
+}
+
+// Failure is a launch that has failed, by itself or for a lost node.
+type Failure struct {
+	Run, Cause string
+	InARow     int // such launches since the job last saved
 }
 
 // Observation is all that the supervisor learns at one moment.

@@ -124,6 +124,7 @@ func refusal(run *pb.RunStatus) Result {
 // fail counts a failure, and relaunches, falls back or gives up.
 func (s *supervisor) fail(cause string, crash bool) {
 	s.say("failure", "%s", cause)
+	s.failure = Failure{Run: s.ownRun, Cause: cause}
 	s.noteEnd()
 	s.mourned = s.layout.lost(s.Status)
 	progress := facts.Progressed(s.before, s.last)
@@ -161,6 +162,14 @@ func (s *supervisor) fail(cause string, crash bool) {
 		}
 		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("%s; the last time, %s. %s", loop, cause, advice)})
 	}
+}
+
+func (s *supervisor) lastFailure() Failure {
+	f := s.failure
+	if s.failures > 0 && !facts.Progressed(s.before, s.last) {
+		f.InARow = s.failures
+	}
+	return f
 }
 
 // fallBack goes back to an earlier step than any that has failed, if it may. What

@@ -50,6 +50,7 @@ type supervisor struct {
 	last              *pb.Status // the last that was heard
 	silence           silence
 	failed            Exit     // the last launch, if it has by itself
+	failure           Failure  // the last that was counted
 	mourned           []string // nodes reported lost since the last launch
 	crashes, failures int      // since the last progress; failures includes lost nodes
 	repeats           int      // crashes since the job last saved another step
@@ -147,7 +148,7 @@ func (s *supervisor) run() *pb.RunStatus {
 
 func (s *supervisor) History() History {
 	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took,
-		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to, Unfinished: s.Unfinished, Reached: s.Reached}
+		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to, Unfinished: s.Unfinished, Reached: s.Reached, Failure: s.lastFailure()}
 }
 
 func (s *supervisor) Calm(while time.Duration) bool {

@@ -33,9 +33,10 @@ type Options struct {
 // Console is an operator's connection to one job.
 type Console struct {
 	Options
-	client *operator.Client
-	told   atomic.Pointer[pb.Notice] // the last that could be read
-	ended  bool                      // when the store was opened, its agents were known to have ended
+	client  *operator.Client
+	told    atomic.Pointer[pb.Notice] // the last that could be read
+	listing listing
+	ended   bool // when the store was opened, its agents were known to have ended
 }
 
 // Open opens the store. No cluster need be running.

@@ -18,6 +18,8 @@ const (
 	glanceTimeout = time.Second
 	// noticeTimeout, added to dashboard.LookTimeout, stays under Prometheus's 10 s for a scrape.
 	noticeTimeout = 3 * time.Second
+	// listingTimeout bounds the look for every kept file, which goes on in the background.
+	listingTimeout = 10 * time.Minute
 )
 
 // How often output is renewed: often on a terminal, and seldom in a batch log, which keeps every line.

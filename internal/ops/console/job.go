@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/format/ledger"
@@ -15,10 +16,13 @@ import (
 // answers and the store has word of the job, the error is a health.Silence.
 func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
 	s, err := c.Look(ctx, true)
+	if err == nil {
+		c.listing.forget()
+	}
 	ctx, cancel := context.WithTimeout(ctx, min(noticeTimeout, cmp.Or(c.Timeout, noticeTimeout)))
 	defer cancel()
 	if err == nil && s.StoreError == "" {
-		s.StoreFreeBytes = c.storeFree(ctx)
+		s.StoreFreeBytes, s.StartBarred = c.storeFree(ctx), c.startBarred(ctx)
 	}
 	if run := s.GetRun(); run.GetConnected() > 0 && !run.Failed && !run.Ended {
 		return s, nil
@@ -26,7 +30,7 @@ func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
 	told, unread := jobstate.Read(ctx, c.client.Store())
 	if unread == nil {
 		c.told.Store(told)
-	} else if last := jobstate.Current(c.told.Load(), s); health.Halted(last.GetState()) {
+	} else if last := jobstate.Current(c.told.Load(), s); health.StandsStill(last.GetState()) {
 		told = last // a store that fails must not clear an alert
 	}
 	if err == nil {
@@ -44,6 +48,8 @@ func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
 	if told == nil && silence.Timesheet == nil && !ledger.HasSaved(silence.Store.Ledger) {
 		return nil, err
 	}
+	silence.StartBarred = c.startBarred(ctx)
+	c.addKept(ctx, silence)
 	return nil, silence
 }
 
@@ -54,4 +60,14 @@ func (c *Console) storeFree(ctx context.Context) *int64 {
 		return &free
 	}
 	return nil
+}
+
+// startBarred returns why the next agents would refuse to start, if they are known to.
+func (c *Console) startBarred(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
+	defer cancel()
+	if err := creds.BarsStart(ctx, c.client.Store()); err != nil {
+		return err.Error()
+	}
+	return ""
 }

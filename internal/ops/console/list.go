@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -69,7 +68,7 @@ func (c *Console) printList(all []*pb.CheckpointInfo) error {
 	rows := [][]string{{"ID", "STEP", "STATE", "TAKEN", "SIZE", "IN STORE", "KEPT FOR", "NOTES"}}
 	for _, k := range all {
 		step, taken, inStore := fmt.Sprint(k.Step), "-", "-"
-		if stepUnknown(k) {
+		if health.LacksRecord(k) {
 			step = "-"
 		}
 		if k.TakenUnixMs != 0 {
@@ -78,7 +77,7 @@ func (c *Console) printList(all []*pb.CheckpointInfo) error {
 		if k.State == "durable" {
 			inStore = units.Size(k.StoredBytes).String()
 		}
-		rows = append(rows, []string{fmt.Sprint(k.Id), step, k.State, taken, units.Size(k.Bytes).String(), inStore, keptFor(k), notes(k)})
+		rows = append(rows, []string{fmt.Sprint(k.Id), step, k.State, taken, units.Size(k.Bytes).String(), inStore, health.KeptFor(k), Printable(health.Notes(k))})
 	}
 	if slices.ContainsFunc(all, func(k *pb.CheckpointInfo) bool { return k.Label != "" }) {
 		rows[0] = slices.Insert(rows[0], 2, "NAME")
@@ -87,32 +86,4 @@ func (c *Console) printList(all []*pb.CheckpointInfo) error {
 		}
 	}
 	return c.print(plainjson.Array(all), table(rows))
-}
-
-func keptFor(k *pb.CheckpointInfo) string {
-	// The rule does not speak for a pin whose record is missing.
-	if k.Pinned && !slices.Contains(k.KeptFor, "pinned") {
-		return strings.Join(append(slices.Clone(k.KeptFor), "pinned"), ", ")
-	}
-	return cmp.Or(strings.Join(k.KeptFor, ", "), "-")
-}
-
-func notes(k *pb.CheckpointInfo) string {
-	var all []string
-	if k.PinNote != "" {
-		all = append(all, fmt.Sprintf("pinned (%s)", Printable(k.PinNote)))
-	}
-	if len(k.BlowUps) > 0 {
-		all = append(all, fmt.Sprint("new NaNs or infinities since step ", k.BlowUps[0].Step))
-	}
-	if k.PassedOver {
-		all = append(all, "passed over")
-	}
-	if k.BundlesUnreachable > 0 {
-		all = append(all, health.Count(k.BundlesUnreachable, "bundle")+" out of reach")
-	}
-	if k.BundlesShort > 0 {
-		all = append(all, health.Count(k.BundlesShort, "bundle")+" short of copies")
-	}
-	return strings.Join(all, ", ")
 }

@@ -23,7 +23,19 @@ func addRuntime(w *sheet, r *health.Runtime, room bool) {
 		}
 	}
 	w.add(2, "%s", strings.Join(parts, ", "))
+	if r.NodeHours > 0 {
+		w.add(1, "%.2f%% of %s%s node-hours, with the spares%s", 100*r.NodeHoursLost, suffix(r.NodeHoursEstimated, "at least "), hours(r.NodeHours),
+			suffix(r.LastRecoveryMs > 0, "; the last recovery took %s", health.Span(r.LastRecoveryMs)))
+	}
 	if room {
 		w.add(1, "not seen: %s", r.Unseen)
 	}
+}
+
+// hours keeps three digits of a small number, and never uses an exponent for a large one.
+func hours(h float64) string {
+	if h < 100 {
+		return fmt.Sprintf("%.3g", h)
+	}
+	return fmt.Sprintf("%.0f", h)
 }

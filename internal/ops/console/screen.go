@@ -108,7 +108,9 @@ func describeDrain(d *pb.DrainStatus, stalledMs int64) string {
 func describeRun(s *pb.Status, m *health.Summary) string {
 	run := s.Run
 	if m.State == jobstate.Finished || m.State == jobstate.Stopped {
-		return "none: " + health.Told(s.Notice, s.NowUnixMs)
+		return "none: " + m.Told
+	} else if m.State == jobstate.Starting || m.State == health.Recovering {
+		return "`kedge run` is launching one"
 	} else if !m.Running {
 		return "none is going on"
 	}

@@ -20,18 +20,24 @@ import (
 const clearScreen = "\x1b[H\x1b[2J"
 
 // Status prints the state of the job on one screen, or with nodes a line for each node.
-// With no leader it fails, but first prints the runtime that the store knows of.
+// With no leader it fails, but first prints what the store knows of the job.
 func (c *Console) Status(ctx context.Context, nodes bool) error {
 	s, err := c.lookAtJob(ctx)
 	if err == nil {
 		return c.printStatus(s, nodes, "")
 	}
-	if o := health.OutageOf(err); o.Runtime != nil {
-		w := &sheet{indent: labelWidth}
-		addRuntime(w, o.Runtime, true)
-		err = errors.Join(err, c.print(outageObject(o), w.String()))
+	silence, known := errors.AsType[*health.Silence](err)
+	if !known {
+		return err
 	}
-	return err
+	if errors.Is(silence.Unlisted, errStillListing) {
+		ctx, cancel := c.limit(ctx)
+		defer cancel()
+		c.addKept(ctx, silence)
+	}
+	o, w := health.OutageOf(err), &sheet{indent: labelWidth}
+	addRuntime(w, o.Runtime, true)
+	return errors.Join(err, c.print(outageObject(o), w.String()))
 }
 
 // Watch repeats Status until ctx ends, and outlasts any outage. An interval of 0
@@ -78,7 +84,8 @@ func (c *Console) printOutage(o health.Outage, before string) error {
 }
 
 func outageObject(o health.Outage) map[string]any {
-	return map[string]any{"now_unix_ms": time.Now().UnixMilli(), "error": strings.Join(o.Problems, "; "), "level": o.Level, "state": o.State, "runtime": o.Runtime}
+	return map[string]any{"now_unix_ms": time.Now().UnixMilli(), "error": strings.Join(o.Problems, "; "),
+		"level": o.Level, "state": o.State, "runtime": o.Runtime, "lost_checkpoints": o.Lost, "checkpoints": plainjson.Array(o.Kept), "unlisted": o.Unlisted}
 }
 
 func (c *Console) printStatus(s *pb.Status, nodes bool, before string) error {

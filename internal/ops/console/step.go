@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -26,15 +27,12 @@ func (c *Console) FindPin(ctx context.Context, step int64) (uint64, error) {
 	return pinOfStep(answer.Checkpoints, step)
 }
 
-// stepUnknown reports whether k's record is not at hand.
-func stepUnknown(k *pb.CheckpointInfo) bool { return k.State == "lost" && k.Size == 0 }
-
 // ownOfStep takes the newest that is not lost, if there is one. It takes none that was passed over, since the job's own may be out of sight.
 func ownOfStep(all []*pb.CheckpointInfo, step int64) (uint64, error) {
 	var lost, passedOver []uint64
 	for _, k := range slices.Backward(all) {
 		switch {
-		case stepUnknown(k) || k.Step != step:
+		case health.LacksRecord(k) || k.Step != step:
 		case k.PassedOver:
 			passedOver = append(passedOver, k.Id)
 		case k.State == "lost":
@@ -57,7 +55,7 @@ func pinOfStep(all []*pb.CheckpointInfo, step int64) (uint64, error) {
 	for _, k := range all {
 		switch {
 		case !k.Pinned && !k.Owed:
-		case stepUnknown(k):
+		case health.LacksRecord(k):
 			unknown = append(unknown, k.Id)
 		case k.Step == step:
 			ids = append(ids, k.Id)

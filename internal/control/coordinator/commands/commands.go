@@ -54,6 +54,7 @@ type Desk struct {
 
 	requests        []*request
 	supervised      time.Time // when a `kedge run` last asked for the status
+	failuresInARow  uint32    // as that one has said
 	haltUnixMs      int64
 	heardHaltUnixMs int64
 	requeuer        string // the `kedge run` that has had its last look for a halt, until another comes
@@ -129,7 +130,10 @@ func (d *Desk) fullStatus(brief bool) *pb.Status {
 		r := d.cat.Find(s.Checkpoints[n-1].Id).GetRecord()
 		s.NewestCall = &pb.LastCall{Run: r.GetRunId(), Seq: r.GetSeq()}
 	}
-	s.Supervised = d.term.Since(d.supervised) < supervisedFor
+	if s.Supervised = d.term.Since(d.supervised) < supervisedFor; s.Supervised {
+		s.FailuresInARow = d.failuresInARow
+	}
+	s.UnsupervisedMs = min(d.term.Since(d.supervised), d.term.Since(d.term.Started())).Milliseconds()
 	d.handover.Describe(s, d.supervised)
 	for _, r := range d.requests {
 		if v := r.verification; v != nil {

@@ -15,7 +15,8 @@ var errTooLate = errcode.New(errcode.Invalid, "it is too late to halt, since `ke
 	"use `scancel` or `scontrol hold` on that")
 
 func (d *Desk) hearLauncher(launcher *pb.Launcher) {
-	if d.supervised = d.term.Now(); launcher.GetName() != d.requeuer {
+	d.supervised, d.failuresInARow = d.term.Now(), launcher.GetFailuresInARow()
+	if launcher.GetName() != d.requeuer {
 		d.requeuer = ""
 	}
 }

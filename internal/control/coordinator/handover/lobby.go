@@ -102,6 +102,9 @@ func (h *Handover) Offer(from, to string) error {
 	return nil
 }
 
+// WaitingNodes counts those of the allocations that wait to take the job over.
+func (h *Handover) WaitingNodes() int { return len(h.waiting) }
+
 func (h *Handover) successors() (all []*pb.Successor) {
 	inOrder := func(a, b *pb.Hello) int {
 		return cmp.Or(cmp.Compare(a.Allocation, b.Allocation), cmp.Compare(a.Name, b.Name))

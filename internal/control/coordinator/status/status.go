@@ -129,9 +129,11 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 	if !brief {
 		s.Events = slices.Clone(rp.cat.Events)
 	}
-	for _, n := range slices.Concat(rp.fleet.All(), rp.fleet.Departed()) {
+	for i, n := range slices.Concat(rp.fleet.All(), rp.fleet.Departed()) {
 		if !rp.cat.HasDonors() || !n.Outsider() {
-			s.Nodes = append(s.Nodes, rp.nodeStatus(n))
+			node := rp.nodeStatus(n)
+			node.Forgotten = i >= len(rp.fleet.All())
+			s.Nodes = append(s.Nodes, node)
 		}
 	}
 	return s

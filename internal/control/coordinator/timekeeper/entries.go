@@ -1,6 +1,7 @@
 package timekeeper
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -57,6 +58,9 @@ func (k *Clock) open() {
 		first := &pb.Timesheet{SinceUnixMs: now.UnixMilli(), Partial: next.Job != "", ResetAt: next.ResetAt, Epoch: k.cat.Epoch(), Allocation: next.Allocation}
 		first.FailedLaunch = k.sheet.FailedLaunch
 		k.sheet, k.at = timesheet.Of(first), now
+		if k.hold(); k.term.Since(cmp.Or(k.launcherHeard, now)) < launcherGone {
+			k.sheet.StartAfter(k.launcherAgeMs())
+		}
 	}
 }
 

@@ -3,6 +3,7 @@
 package timekeeper
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ type Clock struct {
 	skipped       uint64           // the current run's last skipped call whose cost is booked
 	calls         map[uint64]int64 // the work at each of its open calls
 	rest          time.Duration    // of the checkpoints' cost, too little to book
-	deserted      bool             // `kedge run` has fallen silent after a failure
+	waiting       int              // nodes of other allocations
 	undated       *undatedSet
 	blamed        blame
 }
@@ -80,9 +81,10 @@ func (k *Clock) Hear(launcher *pb.Launcher) {
 // Repeat logs the sheet again, so that a new voter can tell its age.
 func (k *Clock) Repeat() { k.news = true }
 
-// Step books the time since the last. It reports whether the job has just stopped working or begun a run, which the store should
+// Step books the time since the last. waiting counts the nodes of allocations that wait to take the job over.
+// It reports whether the job has just stopped working, failed or begun a run, which the store should
 // hear of at once: its agents may be about to end, and what it last heard would then mislead.
-func (k *Clock) Step() (urgent bool) {
+func (k *Clock) Step(waiting int) (urgent bool) {
 	if k.launcher != nil && k.launcherHeard.IsZero() {
 		k.launcherHeard, k.busy = k.term.Now(), k.term.Now()
 	}
@@ -93,6 +95,8 @@ func (k *Clock) Step() (urgent bool) {
 		return false
 	}
 	k.catchUp()
+	k.waiting = waiting
+	k.hold()
 	k.noteCalls()
 	k.bookWaits()
 	k.dateSet()
@@ -109,7 +113,18 @@ func (k *Clock) Step() (urgent bool) {
 		s.Version, k.news = s.Version+1, false
 		k.term.Log(&pb.Entry{Op: &pb.Entry_Timesheet{Timesheet: s.Message()}})
 	}
-	return logged.GetOpen() == timesheet.Work && s.Open != timesheet.Work || logged.GetRunNumber() != s.RunNumber
+	stoppedWorking := logged.GetOpen() == timesheet.Work && s.Open != timesheet.Work
+	return stoppedWorking || logged.GetFailures() != s.Failures || logged.GetRunNumber() != s.RunNumber
+}
+
+// hold counts the nodes that the job holds now. Only `kedge run` knows which of those that are down are still its own.
+func (k *Clock) hold() {
+	own := int(cmp.Or(k.launcher.GetNodes(), k.term.Settings().GetNodes()))
+	donors := len(k.fleet.Heard()) - len(k.fleet.Live())
+	if nodes := uint32(max(own, len(k.fleet.Live())) + donors + k.waiting); nodes != k.sheet.HeldNodes {
+		k.sheet.Hold(nodes)
+		k.news = true
+	}
 }
 
 // catchUp brings the sheet up to now.
@@ -164,29 +179,29 @@ func (k *Clock) turn() {
 	}
 	if k.working() {
 		s.Turn(timesheet.Work, 0)
-		s.Nodes = max(s.Nodes, uint32(len(k.runs.Parts())))
+		if parts := uint32(len(k.runs.Parts())); parts > s.Nodes || parts > 0 && k.runs.ConnectedRanks() == k.cat.Run.GetSize() {
+			s.Employ(parts)
+		}
 		return
 	}
 	if k.runs.ConnectedRanks() == 0 {
 		k.noteEnd()
 	}
 	silent := k.term.Since(k.launcherHeard)
-	if k.deserted && silent < launcherGone {
-		if k.deserted = false; s.Open == timesheet.Queue && k.launcher.AgeMs > s.OpenMs { // the same one speaks again
-			s.Turn(timesheet.Relaunches, s.OpenMs)
-		}
+	if !k.recovering() && silent < launcherGone && k.launcherSawFailure() { // so it has been relaunching the job all along
+		s.Turn(timesheet.Relaunches, s.OpenMs)
 	}
 	switch {
 	case k.recovering() && k.launcher != nil && min(silent.Milliseconds(), s.OpenMs) >= launcherGone.Milliseconds() && !ranksUp:
 		s.Turn(timesheet.Queue, silent.Milliseconds())
-		k.deserted = true
 	case k.recovering() && (k.fleet.Blocker() != "" || !k.cat.Recalled || !ranksUp && k.fleet.Gathered() && len(k.fleet.Live()) < int(s.Nodes)):
 		s.Turn(timesheet.NodeWaits, 0)
 	case k.recovering():
 		s.Turn(timesheet.Relaunches, 0)
 	case s.Open != timesheet.Work && k.launcher != nil && k.term.Since(k.launcherHeard) < launcherGone:
-		s.Turn(timesheet.AllocationChanges, k.launcher.AgeMs+k.term.Since(k.launcherHeard).Milliseconds())
+		s.Turn(timesheet.AllocationChanges, k.launcherAgeMs())
 	case s.Open == timesheet.Queue && k.launcher == nil && k.cat.HasDonors() && !ranksUp: // the launcher will say how long it has waited
+	case s.Open == timesheet.Queue && s.FailedRun != "" && !ranksUp: // a drain after a failure changes no allocation
 	case k.busy.Equal(k.term.Now()):
 		s.Turn(timesheet.AllocationChanges, 0)
 	default:
@@ -200,10 +215,13 @@ func (k *Clock) working() bool {
 	if k.givenUp() || run == nil {
 		return !k.givenUp() && k.cat.Run == nil && k.outlived()
 	}
-	hasState := run.Continues || run.Restored != 0 || run.SettledSeq > 0
 	// Ranks need not open or close together, but only all of them end a failure.
 	enough := run.Standing == pb.Run_WHOLE || run.Standing == pb.Run_PARTIAL && k.runs.ConnectedRanks() > 0 && !k.recovering()
-	return hasState && enough && !k.restores.UnderWay()
+	return hasState(run) && enough && !k.restores.UnderWay()
+}
+
+func hasState(run *pb.Run) bool {
+	return run.GetContinues() || run.GetRestored() != 0 || run.GetSettledSeq() > 0
 }
 
 // givenUp reports whether `kedge run` says that the newest run has failed. A watched program's failure shows in no other way.
@@ -212,6 +230,20 @@ func (k *Clock) givenUp() bool { return k.launcher.GetFailedRun() == k.sheet.Run
 // recovering reports whether the job has yet to get over a failure in this allocation.
 func (k *Clock) recovering() bool {
 	return k.sheet.Open == timesheet.Relaunches || k.sheet.Open == timesheet.NodeWaits
+}
+
+// launcherSawFailure reports whether the `kedge run` that last spoke was there at a failure which the job has yet to get over.
+func (k *Clock) launcherSawFailure() bool {
+	s := k.sheet
+	if s.FailedRun == "" || k.launcher == nil {
+		return false
+	}
+	return k.launcherAgeMs() > s.UntilUnixMs-s.LastFailures[len(s.LastFailures)-1].UnixMs
+}
+
+// launcherAgeMs is 0 if no `kedge run` has spoken.
+func (k *Clock) launcherAgeMs() int64 {
+	return k.launcher.GetAgeMs() + k.term.Since(cmp.Or(k.launcherHeard, k.term.Now())).Milliseconds()
 }
 
 // noteEnd is for a run that has ended. If it closed as soon after its last checkpoint as reports can tell, it left no work behind.
@@ -230,6 +262,9 @@ func (k *Clock) noteFailedLaunch() {
 	if s := k.sheet; k.hasFailedLaunch() {
 		// A script's runs have names of their own, and one of those may have been counted for this launch.
 		if counted := s.FailedRun != "" && s.FailedRun != s.FailedLaunch && k.recovering(); !counted && !k.working() && s.Run != k.launcher.FailedRun {
+			if s.Parted { // as the next restore would have booked it
+				s.Move(timesheet.Work, timesheet.AllocationChanges, s.Spent(timesheet.Work)-s.HeadWorkMs)
+			}
 			s.Run, s.Parted = k.launcher.FailedRun, false
 		}
 		s.FailedLaunch, k.news = k.launcher.FailedRun, true
@@ -249,10 +284,11 @@ func (k *Clock) failLaunch() {
 		return
 	}
 	var closed int64
-	if s.Parted = false; s.Open == timesheet.AllocationChanges {
+	// A launch that fails in its start-up leaves that where it is. The job needed one anyway, and the next is the failure's cost.
+	if s.Parted = false; s.Open == timesheet.AllocationChanges && k.cat.Run.GetId() == s.Run && hasState(k.cat.Run) {
 		closed = s.OpenMs
 	}
-	s.Fail(closed, "the job's launch failed")
+	s.Fail(closed, cmp.Or(k.launcher.Failure, "the job's launch failed"))
 }
 
 // explain blames a failure on the run's nodes that are down. Other ranks often die of that before the leader knows of it.
