@@ -19,5 +19,5 @@ shows() {
 }
 # load: waits for a page with a verdict. verdict and marks then print that, and how many checkpoints are drawn as durable.
 load() { await shows 'class="badge [a-z]'; }
-verdict() { grep -oE '(id="level"|<li data-key)[^>]*>[^<]+' "$T/page" | sed 's/^[^>]*>//' | paste -sd '|'; }
+verdict() { sed -E 's,</?code>,,g' "$T/page" | grep -oE '(id="level"|<li data-key)[^>]*>[^<]+' | sed 's/^[^>]*>//' | paste -sd '|'; }
 marks() { grep -oE '<circle[^>]*class="durable"' "$T/page" | wc -l; }

@@ -91,6 +91,7 @@ func TestAHungConnectionIsNotGreen(t *testing.T) {
 	b.await(problems, "The data below is stale")
 	require.Equal(t, "stale: Kedge ocean,badge unknown,stale",
 		b.eval(`[document.title, document.getElementById("level").className, document.querySelector("main").className]`))
+	require.NotContains(t, b.eval(textOf("where")), "nodes up")
 	b.screenshot("stale")
 	close(mended)
 	b.await(`document.title + "|" + `+problems+` + "|"`, "ok: Kedge ocean||")

@@ -19,6 +19,8 @@ import (
 const (
 	hour  = 3_600_000
 	kinds = `[...document.querySelectorAll("#events .kind")].map((cell) => cell.textContent).reverse()`
+	// keptRows gives each kept checkpoint's ID, state and notes.
+	keptRows = `[...document.querySelectorAll("#kept tr:has(td)")].map((r) => [0, 2, 6].map((i) => r.cells[i].textContent).join(" ").trim())`
 )
 
 func textOf(id string) string { return `document.getElementById("` + id + `")?.textContent` }
@@ -116,6 +118,5 @@ func TestTheTimelineShowsWhatHasBecomeOfEachCheckpoint(t *testing.T) {
 	b.await(marks, "[gone,fault,gone,durable]")
 	b.screenshot("fates")
 	require.Equal(t, "4", b.eval(`document.querySelectorAll("#drains rect").length`))
-	b.eval(`document.getElementById("window").value = "kept"`)
-	b.await(marks, "[fault,gone,durable]")
+	require.Equal(t, "5 durable,4 durable,3 durable passed over,2 lost", b.eval(keptRows))
 }

@@ -5,7 +5,8 @@ export const isFault = (kind) => /down|died|lost|fail|missed|blow-up/.test(kind)
 
 const tip = (text) => svg("title", {}, text);
 const label = (x, y, anchor, text, tone = "") => svg("text", { x, y, "text-anchor": anchor, class: tone }, text);
-const nothing = (into) => patch(into, [html("p", { class: "quiet" }, "None yet.")]);
+// The charts are of events, which do not outlast the agents.
+const nothing = (into, { job }) => patch(into, [html("p", { class: "quiet" }, job ? "None since these agents started." : "None yet.")]);
 
 // attempts returns a row for each checkpoint call, with its drain if it had one, and what has become of it.
 // One that is saved through the store is drained first.
@@ -28,7 +29,7 @@ function timeAxis(from, to, x, top, bottom, most) {
 }
 
 export function timeline(into, rows, view) {
-  if (!rows.length) return nothing(into);
+  if (!rows.length) return nothing(into, view);
   const width = into.clientWidth, top = 20, bottom = 270;
   const from = rows[0].called, last = view.summary.running || view.drain?.id ? view.now : view.events.at(-1).unix_ms;
   const to = Math.max(last, from + 1000), x = (t) => LEFT + (Math.max(0, t - from) / (to - from)) * (width - LEFT - RIGHT);
@@ -39,7 +40,7 @@ export function timeline(into, rows, view) {
 
   let labelled = -Infinity;
   for (const e of view.incidents.filter((e) => e.unix_ms >= from && e.kind !== "failure")) {
-    const at = x(e.unix_ms), fault = isFault(e.kind);
+    const at = x(e.unix_ms), fault = isFault(e.kind) && !e.outcome;
     if (!fault && e.kind !== "restore") continue;
     const text = fault ? e.kind.replace("-", " ") : `restore of step ${e.step}, ${span(e.took_ms)}`;
     if (fault) marks.push(bar(e.unix_ms, e.unix_ms, top - 4, bottom - top + 4, "fault", `${text}: ${e.detail}`));
@@ -72,8 +73,8 @@ export function timeline(into, rows, view) {
 }
 
 // bars plots a time in milliseconds for each event.
-export function bars(into, events, value, tone) {
-  if (!events.length) return nothing(into);
+export function bars(into, view, events, value, tone) {
+  if (!events.length) return nothing(into, view);
   const width = into.clientWidth, left = 58, top = 8, bottom = 104;
   const highest = Math.max(...events.map(value), 0.001), base = highest < 1e5 ? 1 : 6e4;
   const unit = base * 10 ** Math.floor(Math.log10(highest / base));

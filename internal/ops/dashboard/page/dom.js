@@ -30,10 +30,11 @@ export function patch(into, fresh) {
   });
 }
 
+// update leaves open what the user has opened.
 function update(node, fresh) {
   if (node.isEqualNode(fresh)) return;
   if (node.nodeType === Node.TEXT_NODE) return retype(node, fresh.data);
-  for (const name of node.getAttributeNames()) if (!fresh.hasAttribute(name)) node.removeAttribute(name);
+  for (const name of node.getAttributeNames()) if (!fresh.hasAttribute(name) && name !== "open") node.removeAttribute(name);
   for (const { name, value } of fresh.attributes) node.setAttribute(name, value);
   patch(node, [...fresh.childNodes]);
 }
@@ -47,9 +48,13 @@ function retype(node, text) {
   node.replaceData(head, before.length - head - tail, text.slice(head, text.length - tail));
 }
 
+// prose sets the commands in one of Kedge's messages as code. Other backticks may be part of a name, and stay.
+export const prose = (text) => text.split(/`((?:kedge|chmod|scancel|scontrol)\b[^`]*)`/).flatMap((part, i) => (i % 2 ? [html("code", {}, part)] : part ? [new Text(part)] : []));
+
 export const write = (id, text) => patch(byId(id), text ? [new Text(text)] : []);
 
 export const clock = (ms) => new Date(ms).toLocaleTimeString([], { hourCycle: "h23" });
+export const day = (ms) => new Date(ms).toLocaleDateString([], { month: "short", day: "numeric" });
 export const count = (n, noun) => `${n} ${noun}${n === 1 ? "" : "s"}`;
 const rounded = (n) => Number(n.toPrecision(3));
 

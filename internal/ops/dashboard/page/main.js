@@ -1,5 +1,6 @@
 import { attempts, bars, isFault, timeline } from "./charts.js";
-import { byId, clock, count, html, patch, size, span, write } from "./dom.js";
+import { byId, clock, count, day, html, patch, prose, size, span, write } from "./dom.js";
+import { showKept } from "./kept.js";
 import { onSearch, showMap } from "./map.js";
 import { showRuntime } from "./runtime.js";
 
@@ -9,28 +10,44 @@ const TONES = {
   damage: "fault", skipped: "skipped", restore: "restore", rollback: "restore", reset: "restore", halt: "restore",
   "node-up": "saved", "store-up": "saved", found: "saved", run: "durable", epoch: "durable",
 };
+// The badge names these states if nothing is wrong, since a job that is not running must not look like one that is.
+const CALM_STATES = ["finished", "stopped", "starting"];
 const main = document.querySelector("main");
-// view is the last status, received when it came, and outage why the last look brought none.
-let view, received = Date.now(), outage;
+// shown is the last answer: a leader's status, or else what the store alone can tell. It came at received.
+// trouble says why the last look brought none.
+let shown, received = Date.now(), trouble, job = "";
+
+const banner = ({ text, detail }) => html("li", { "data-key": text.replace(/\d\S*/g, "") },
+  ...prose(text), ...(detail ? [html("details", {}, html("summary", {}, "the whole error"), ...prose(detail))] : []));
 
 // showVerdict runs by the clock, since a connection that hangs causes no event.
 function showVerdict() {
-  const age = Date.now() - received, stale = Boolean(outage) || age > STALE_MS;
-  if (!view && !stale) return;
-  const { level, state, problems } = outage ?? (stale ? { level: "unknown", problems: ["The last request has had no answer yet."] } : view.summary);
-  const word = level !== "unknown" ? level : state || (view ? "stale" : level);
+  const age = Date.now() - received, stale = Boolean(trouble) || age > (shown?.summary ? STALE_MS : GIVE_UP_MS);
+  if (!shown && !stale) return;
+  let level = "unknown", word = shown ? "stale" : level, banners = [trouble ?? { text: "The last request has had no answer yet." }];
+  if (!stale) {
+    const verdict = shown.summary ?? shown, calm = ["ok", "unknown"].includes(verdict.level) && CALM_STATES.includes(verdict.state);
+    [level, banners] = [calm ? verdict.state : verdict.level, shown.banners];
+    word = level;
+  } else if (shown) {
+    banners.push({ text: `The data below is stale: it is from ${clock(received)}, ${span(1000 * Math.floor(age / 1000))} ago.` });
+    write("where", "the ranks and nodes are not known now");
+  }
   write("level", word);
   byId("level").className = `badge ${level}`;
   byId("problems").className = level;
-  const lines = stale && view ? [...problems, `The data below is stale: it is from ${clock(received)}, ${span(1000 * Math.floor(age / 1000))} ago.`] : problems;
-  patch(byId("problems"), lines.map((p) => html("li", { "data-key": p.replace(/\d\S*/g, "") }, p)));
+  patch(byId("problems"), banners.map(banner));
   main.classList.toggle("stale", stale);
-  document.title = `${word}: Kedge ${view?.job ?? ""}`;
+  document.title = `${word}: Kedge ${job}`;
 }
 
-function showCards({ summary: s, drain }) {
+const card = ([title, value, note, tone]) =>
+  html("div", { class: "panel" }, html("span", { class: "quiet" }, title), html("strong", tone ? { class: tone } : {}, value), html("span", { class: "quiet" }, note));
+const point = (p) => (p ? [`step ${p.step}`, `taken ${span(p.age_ms)} ago`] : ["none", ""]);
+const lastRecovery = (runtime) => ["Last recovery", ...(runtime?.last_recovery_ms ? [span(runtime.last_recovery_ms), "from failure to work"] : ["none", ""])];
+
+function showCards({ summary: s, drain, runtime }) {
   const risk = (r) => (r.back_to && !r.text.startsWith("unknown") ? [`${span(r.work_ms)} lost`, `back to step ${r.back_to.step}`] : r.text.split(": "));
-  const point = (p) => (p ? [`step ${p.step}`, `taken ${span(p.age_ms)} ago`] : ["none", ""]);
   const draining = s.drain_stalled_ms ? ["stalled", `no byte has moved for ${span(s.drain_stalled_ms)}`, "warning"]
     : drain?.id ? [`${Math.floor((100 * drain.bytes_done) / (drain.bytes || 1))}%`, `of ${size(drain.bytes)}` + (s.drain_left_ms ? `, ${span(s.drain_left_ms)} left` : drain.bytes_done ? ", finishing" : "")]
     : ["idle", ""];
@@ -40,8 +57,17 @@ function showCards({ summary: s, drain }) {
     ["Newest saved", ...point(s.newest_saved)],
     ["Newest durable", ...point(s.newest_durable)],
     ["Drain", ...draining],
-  ].map(([title, value, note, tone]) =>
-    html("div", { class: "panel" }, html("span", { class: "quiet" }, title), html("strong", tone ? { class: tone } : {}, value), html("span", { class: "quiet" }, note))));
+    lastRecovery(runtime),
+  ].map(card));
+}
+
+function showStoredCards({ kept, unlisted, lost_checkpoints: lost, runtime }) {
+  const newest = kept.findLast((k) => k.state === "durable" && !k.passed_over);
+  patch(byId("cards"), [
+    ["Newest durable", ...(unlisted ? ["not known", ""] : point(newest && { step: newest.step, age_ms: Math.max(0, Date.now() - newest.taken_unix_ms) }))],
+    ["Lost checkpoints", ...(lost ? [String(lost), "", "fault"] : [unlisted ? "not known" : "none", ""])],
+    lastRecovery(runtime),
+  ].map(card));
 }
 
 function describe(e) {
@@ -52,28 +78,29 @@ function describe(e) {
 }
 
 function showEvents({ epoch, incidents, now = Date.now() }) {
-  const day = (ms) => new Date(ms).toLocaleDateString([], { month: "short", day: "numeric" });
   patch(byId("events"), incidents.toReversed().map((e) => html("tr", { "data-key": `${epoch}:${e.kind}:${e.serial}` },
     html("td", { class: "quiet" }, (day(e.unix_ms) === day(now) ? "" : `${day(e.unix_ms)}, `) + clock(e.unix_ms)),
-    html("td", { class: `kind ${isFault(e.kind) ? "fault" : TONES[e.kind] ?? "pause"}` }, e.kind),
-    html("td", {}, describe(e)))));
+    html("td", { class: `kind ${e.outcome ? "pause" : isFault(e.kind) ? "fault" : TONES[e.kind] ?? "pause"}` }, e.kind),
+    html("td", {}, ...prose([describe(e), e.outcome].filter(Boolean).join("; "))))));
 }
 
 function showCharts() {
-  if (!view) return;
-  const shown = byId("window").value, rows = shown === "kept" ? attempts(view).filter((r) => r.fate) : attempts(view).slice(-Number(shown));
+  if (!shown?.summary) return;
+  const view = shown, rows = attempts(view).slice(-Number(byId("window").value));
   const saved = rows.map((r) => r.event).filter((e) => e.kind === "saved");
   timeline(byId("timeline"), rows, view);
-  bars(byId("pauses"), saved, (e) => e.pause_us / 1000, "pause");
-  bars(byId("saves"), saved, (e) => e.took_ms, "saved");
-  bars(byId("drains"), view.events.filter((e) => e.kind === "durable" && e.took_ms && e.unix_ms >= (rows[0]?.called ?? 0)), (e) => e.took_ms, "durable");
+  bars(byId("pauses"), view, saved, (e) => e.pause_us / 1000, "pause");
+  bars(byId("saves"), view, saved, (e) => e.took_ms, "saved");
+  bars(byId("drains"), view, view.events.filter((e) => e.kind === "durable" && e.took_ms && e.unix_ms >= (rows[0]?.called ?? 0)), (e) => e.took_ms, "durable");
 }
 
-function show() {
+function showLive(view) {
   main.hidden = false;
   main.classList.remove("stored");
   showRuntime(view.runtime);
-  write("job", view.job);
+  write("job", (job = view.job));
+  patch(byId("told"), view.summary.problems.includes(view.summary.told) ? [] : prose(view.summary.told));
+  showKept(view.kept, view.kept.length ? "" : "There are none.");
   write("handover", view.summary.handover && `The job is moving ${view.summary.handover}.`);
   const { running, state, nodes, nodes_up, spares, skips } = view.summary;
   const counts = `${view.totals?.saved ?? 0} saved, ${skips.reduce((sum, skip) => sum + skip.count, 0)} skipped`;
@@ -83,28 +110,29 @@ function show() {
 }
 
 // showStored shows what the store alone can tell, while no leader answers.
-function showStored() {
-  showRuntime(outage.runtime);
-  if (view) return;
-  main.hidden = !outage.incidents.length;
+function showStored(view) {
+  main.hidden = false;
   main.classList.add("stored");
-  showEvents(outage);
+  showRuntime(view.runtime);
+  write("job", (job = view.job || job));
+  for (const id of ["told", "handover"]) write(id, "");
+  write("where", `no agent answers · ${clock(received)}`);
+  showKept(view.kept, view.unlisted ? `Not known: ${view.unlisted}` : "from the store alone; the nodes' disks may hold newer ones");
+  showStoredCards(view);
+  showEvents(view);
 }
 
 async function refresh() {
   try {
     const reply = await fetch("view.json", { headers: { Authorization: `Bearer ${location.hash.slice(1)}` }, signal: AbortSignal.timeout(GIVE_UP_MS) });
-    if (reply.ok) {
-      [view, received, outage] = [await reply.json(), Date.now(), undefined];
-      show();
-    } else if (reply.status === 503) {
-      outage = await reply.json();
-      if (outage.runtime) showStored();
+    if (reply.ok || reply.status === 503) {
+      [shown, received, trouble] = [await reply.json(), Date.now(), undefined];
+      (reply.ok ? showLive : showStored)(shown);
     } else {
-      outage = { level: "unknown", problems: [await reply.text()] };
+      trouble = { text: await reply.text() };
     }
   } catch (error) {
-    outage = { level: "unknown", problems: [`The server does not answer: ${error.message}. Check \`kedge dashboard\` and the tunnel.`] };
+    trouble = { text: "The server does not answer. Check `kedge dashboard` and the tunnel.", detail: error.message };
   }
   showVerdict();
   setTimeout(refresh, REFRESH_MS);
@@ -112,6 +140,6 @@ async function refresh() {
 
 byId("window").addEventListener("change", showCharts);
 addEventListener("resize", showCharts);
-onSearch(() => showMap(view));
+onSearch(() => showMap(shown));
 setInterval(showVerdict, 1000);
 refresh();

@@ -20,6 +20,8 @@ export function showRuntime(r) {
   const since = new Date(r.since_unix_ms).toLocaleString([], { dateStyle: "medium", timeStyle: "short", hourCycle: "h23" });
   write("lost", percent(r.lost));
   write("of", `${span(r.lost_ms)} of ${span(r.ms)}, with ${count(r.failures, "failure")}`);
+  const hours = r.node_hours.toLocaleString("en", r.node_hours < 100 ? { maximumSignificantDigits: 3 } : { maximumFractionDigits: 0 });
+  write("held", r.node_hours ? `${percent(r.node_hours_lost)} of ${r.node_hours_estimated ? "at least " : ""}${hours} node-hours, with spares` : "");
   write("since", r.partial ? `counted only since ${since}` : `the whole job, since ${since}`);
   const parts = [{ account: "work", text: "useful work", ms: r.work_ms, share: r.ms && 1 - r.lost }, ...r.losses];
   patch(byId("strip"), [strip(parts, `${percent(r.lost)} of the runtime is lost`)]);
