@@ -46,10 +46,11 @@ type reserve struct {
 
 // holdings are the nodes that an errand must know of, besides those with agents.
 type holdings struct {
-	spent    []string // claimed, and given up for dead
-	borrowed []string // those with agents that the ensemble's log does not give to this member
-	refused  []string // borrowed in vain
-	unfit    []string // as in ensemble.Need
+	spent     []string // claimed, and given up for dead
+	returning []string // those of the spent that are to go back to the ensemble
+	borrowed  []string // those with agents that the ensemble's log does not give to this member
+	refused   []string // borrowed in vain
+	unfit     []string // as in ensemble.Need
 }
 
 // delivery is what an errand to the ensemble's place has brought.
@@ -58,6 +59,7 @@ type delivery struct {
 	anew              bool     // too few of the old ones are left to form a cluster, or too few reach it
 	silent            []string // spares that turned out to be dead
 	borrowed, settled []string // that it has newly borrowed, and that the log now gives it
+	returned          []string
 	err               error
 }
 
@@ -94,6 +96,7 @@ func (r *reserve) deliver(ctx context.Context, o *supervisor.Observation) (err e
 	case d := <-r.errand:
 		r.errand, r.rested, r.spent = nil, o.Now.Add(waits.RetryEvery), append(r.spent, d.silent...)
 		r.borrowed = ensemble.Without(slices.Concat(r.borrowed, d.borrowed), d.settled)
+		r.noteReturned(d.returned)
 		err = r.use(ctx, d, o)
 	default:
 	}
@@ -155,7 +158,9 @@ func (r *reserve) order(ctx context.Context, o supervisor.Observation, short sup
 	walledIn := lacking > 0 && len(overdue) > 0 && o.Status.GetRun().GetConnected() == 0
 	r.walledIn = walledIn
 	unsettled := ensemble.Without(r.borrowed, r.recruits)
-	if r.errand != nil || o.Now.Before(r.rested) || lacking <= 0 && !stranded && (len(unsettled) == 0 || o.Status == nil || facts.StoreIsDown(o.Status)) {
+	chores := len(unsettled)+len(r.returning) > 0 && o.Status != nil && !facts.StoreIsDown(o.Status)
+	needed := lacking > 0 || stranded || chores
+	if r.errand != nil || o.Now.Before(r.rested) || !needed {
 		return
 	}
 	errand, h := make(chan delivery, 1), r.holdings
@@ -173,6 +178,7 @@ func (r *reserve) order(ctx context.Context, o supervisor.Observation, short sup
 		}
 		if !stranded && lacking <= 0 {
 			d = r.settle(ctx, unsettled)
+			d.returned = r.handBack(ctx, h.returning)
 		} else if !stranded && !d.anew {
 			d = r.claimOrBorrow(ctx, o.Nodes, lacking, h)
 		}

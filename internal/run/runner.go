@@ -213,6 +213,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		d := s.Decide(o)
 		r.site.reserve.order(ctx, o, d.Shortage, &background)
+		r.site.reserve.shed(d.Surplus)
 		r.noteFailures(s.History().Failure)
 		r.nodes = len(r.site.hosts()) - len(o.Removed)
 		r.site.heard.Store(s.History().Last)

@@ -163,6 +163,15 @@ func (m *Member) Claim(ctx context.Context, need Need) ([]string, error) {
 	return held, err
 }
 
+// Return gives back nodes that the member has replaced, and on which it starts no agent any more. They will be claimed last.
+func (m *Member) Return(ctx context.Context, nodes []string) error {
+	e := entry{Kind: returns}
+	return m.addIf(ctx, &e, func() bool {
+		e.Nodes = slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return m.log.owners[node] != m.store })
+		return len(e.Nodes) > 0
+	})
+}
+
 // Without returns the nodes that are not among the others.
 func Without(nodes, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(others, node) })

@@ -31,6 +31,7 @@ const (
 	joins    = "join"
 	surveys  = "survey"
 	claims   = "claim"
+	returns  = "return"
 	leaves   = "leave"
 	requeues = "requeue"
 )
@@ -46,7 +47,7 @@ type entry struct {
 	Domains map[string]string `json:"domains,omitzero"` // of the nodes that answered
 	Homes   map[string]string `json:"homes,omitzero"`
 
-	Nodes []string `json:"nodes,omitzero"` // that it claims, or that were down as it left
+	Nodes []string `json:"nodes,omitzero"` // that it claims or returns, or that were down as it left
 }
 
 // seat is one member's standing.
@@ -94,6 +95,11 @@ func (s *state) apply(e entry) {
 		own.placed = true
 		for _, node := range e.Nodes {
 			s.owners[node], s.homes[node], s.suspect[node] = e.Store, e.Store, false
+		}
+	case returns:
+		for _, node := range e.Nodes {
+			delete(s.owners, node)
+			s.suspect[node] = true
 		}
 	case leaves:
 		own.left = true

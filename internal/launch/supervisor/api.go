@@ -128,6 +128,7 @@ type Decision struct {
 	Result          *Result
 	Launch          *Plan
 	Shortage        Shortage
+	Surplus         Surplus
 }
 
 // Plan is one launch.

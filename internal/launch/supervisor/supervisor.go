@@ -123,7 +123,7 @@ func (s *supervisor) Decide(o Observation) Decision {
 	if s.phase == settling {
 		s.settle()
 	}
-	s.out.Shortage = s.shortage()
+	s.out.Shortage, s.out.Surplus = s.shortage(), s.surplus()
 	return s.out
 }
 

@@ -16,8 +16,12 @@ if ! control; then
   await said one 'from step 1'
   rm "$node.off" one/hold1
   await said one 'saved step 2'
+  # The leader forgets a node after twice --restore-wait.
+  within 60 said one "gave $node back"
 fi
 touch "$(nodes_of two | cut -d' ' -f1).off"
 await said two 'from step 1|stopped, to be resumed'
 said two 'from step 1' || fails "the second member got no node"
-right "the second member goes on"
+rm -f one/hold* two/hold*
+soon "the members do not finish" all_said 'the job finished' one two
+right "the second member goes on, and both finish"
