@@ -121,6 +121,7 @@ func TestEventsAndMetricsFollowTheLeader(t *testing.T) {
 
 	require.NoError(t, s.Kill("all"))
 	require.NoError(t, s.Start(t.Context(), "all"))
+	require.Eventually(t, func() bool { return s.says("events") != "" }, patience, tick) // a leader answers before its epoch has started
 	second := events(t, s.says("events"))[0].Epoch
 	require.Greater(t, second, log[0].Epoch)
 	follow.await(&follow.out, fmt.Sprintf("epoch %d started", second)).interrupt().exits(0)
