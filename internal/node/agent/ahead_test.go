@@ -3,6 +3,7 @@ package agent
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -59,4 +60,21 @@ func TestAWrongGuessMakesWayForTheRestore(t *testing.T) {
 	d := s.start("d")
 	s.source = &pb.Source{Bundle: saveAndEnd(t, s.data, d, s.b), Holders: peers(d)}
 	assert.EqualValues(t, shardBytes, s.mustRestore(c).Peer)
+}
+
+// The order to read ahead can come while the last launch's ranks are still being ended, and have all the memory.
+func TestANodeWhoseRanksMoveReadsAheadOnceTheyHaveLeft(t *testing.T) {
+	t.Parallel()
+	s := newSaved(t)
+	c := s.start("c", func(c *Config) { c.Memory = tier.Round(shardBytes) })
+	c.Obey(&pb.Orders{Copies: 1})
+	old := c.open(t, "old", 1, 2)
+	checkpoint(t, old, 1, state(2, shardBytes))
+	c.until(t, "a copy", holds(c.sealed(t, 1).Id, true))
+	task := &pb.Task{Id: 1, Kind: pb.Task_STAGE, Source: s.source, Ranks: s.source.Bundle.Ranks}
+	c.Obey(&pb.Orders{Runs: outcome("old", &pb.Outcome{Seq: 1, Step: 10, Id: 7}), Tasks: []*pb.Task{task}})
+	require.Never(t, func() bool { return c.Report().Tasks[0].Done }, 300*time.Millisecond, 10*time.Millisecond)
+	old.Close(false)
+	require.Empty(t, c.until(t, "the end of the task", func(r *pb.Report) bool { return r.Tasks[0].Done }).Tasks[0].Error)
+	assert.EqualValues(t, shardBytes, s.mustRestore(c).Memory)
 }

@@ -28,7 +28,17 @@ func (r *Reader) ReadAhead(ctx context.Context, wanted []*pb.Span) error {
 	r.known = src.Known(r.Bundle)
 	src.ahead[string(r.Bundle.Root)], src.guessing[r] = r.known, cancel
 	src.Unlock()
+	vacated := func() bool { return !src.held.Pool.HasRanksBesides(wanted) }
+	occupied := !vacated()
 	err := r.shardsAhead(ctx, wanted)
+	if err == nil && occupied { // the ranks that are moving to another node will leave their buffers
+		src.Lock()
+		err = src.Await(ctx, vacated)
+		src.Unlock()
+		if err == nil {
+			err = r.shardsAhead(ctx, wanted)
+		}
+	}
 	src.Lock()
 	delete(src.guessing, r)
 	src.Unlock()
@@ -57,7 +67,7 @@ func (r *Reader) shardsAhead(ctx context.Context, wanted []*pb.Span) error {
 			keys = append(keys, holdings.KeyOf(r.Index, rank))
 		}
 	}
-	src.held.Pool.AwaitRanks(ranks.Count(wanted), keys)
+	src.held.Pool.AwaitRanks(wanted, keys)
 	defer src.Sched.Restoring.Hold()()
 	group, reading := errgroup.WithContext(ctx)
 	window := semaphore.NewWeighted(aheadChunks)

@@ -1,5 +1,10 @@
 package tier
 
+import (
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+)
+
 // StageAhead is Stage for a shard that a rank, which has yet to start, is likely to want. It returns nil if a buffer
 // has all of the shard. It takes only memory that the pool could do without, and evicts no shard that is kept for another rank.
 func (p *Pool) StageAhead(key Key, bytes int64) (*Buffer, error) {
@@ -31,18 +36,33 @@ func (p *Pool) StageAhead(key Key, bytes int64) (*Buffer, error) {
 	return b, err
 }
 
-// AwaitRanks says that ranks are starting which will want these shards. Those that are here are kept for them.
-// The ranks take their memory before they connect, so Watch must look as often as if they had.
-func (p *Pool) AwaitRanks(ranks int, wanted []Key) {
+// AwaitRanks says that ranks are starting which will want these shards. Those that are here are kept for them, and no
+// longer any for other ranks. They take their memory before they connect, so Watch must look as often as if they had.
+func (p *Pool) AwaitRanks(coming []*pb.Span, wanted []Key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for _, s := range p.slabs {
+		s.staged = s.staged && ranks.Contains(coming, s.rank)
+	}
 	for _, key := range wanted {
 		if s := p.byKey[key]; s != nil {
 			s.staged = true
 		}
 	}
-	p.budget.ranks = max(p.budget.ranks, ranks)
+	p.budget.ranks = max(p.budget.ranks, ranks.Count(coming))
 	p.budget.wake()
+}
+
+// HasRanksBesides reports whether other ranks than these are connected. Their buffers are not for reading ahead.
+func (p *Pool) HasRanksBesides(coming []*pb.Span) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for rank := range p.claims {
+		if !ranks.Contains(coming, rank) {
+			return true
+		}
+	}
+	return false
 }
 
 // dropGuesses makes ordinary buffers of those with shards that were read ahead, and that no rank has restored in place.

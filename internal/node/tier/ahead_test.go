@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
 )
 
 func readAhead(p *Pool, key Key) error {
@@ -45,4 +47,13 @@ func TestAGuessForAnotherNodesRankIsSurplusAfterTheFirstCall(t *testing.T) {
 	require.False(t, p.isSurplus(p.slabs[0]))
 	p.AllCalled()
 	require.True(t, p.isSurplus(p.slabs[0]))
+}
+
+func TestWhatWasKeptForRanksThatHaveMovedOnMakesWay(t *testing.T) {
+	p := NewPool(Block, func() {})
+	defer p.Close()
+	require.NoError(t, readAhead(p, Key{1, 0}))
+	require.ErrorIs(t, readAhead(p, Key{2, 1}), ErrFull)
+	p.AwaitRanks([]*pb.Span{{First: 1, Count: 1, Stride: 1}}, []Key{{2, 1}})
+	require.NoError(t, readAhead(p, Key{2, 1}))
 }
