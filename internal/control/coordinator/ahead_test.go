@@ -105,3 +105,18 @@ func TestForAnotherNumberOfRanksOneNodeReadsABundleFromTheStore(t *testing.T) {
 	s.ups[0].Report.Holdings = []*pb.Holding{{Bundle: fetch.Bundle().Id, Synced: true}}
 	require.Equal(t, []int64{1, 1}, s.guesses())
 }
+
+// A script's srun may have more ranks than its `kedge run` knows of.
+func TestAsManyNodesAsHaveSavedReadAheadBySlot(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	run.Connected = 0
+	command := &pb.Command{Verb: pb.Command_STAGE, Size: 4, AfterRun: "run1", Stages: []*pb.Stage{{Node: "c", Ranks: []*pb.Span{{Count: 4, Stride: 1}}}}}
+	for slots, want := range [][]int64{nil, {1}, nil} {
+		command.Slots = uint32(slots)
+		require.Empty(t, s.ask(command).Error)
+		require.Equal(t, want, s.guesses(), slots)
+	}
+}

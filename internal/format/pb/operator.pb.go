@@ -152,6 +152,7 @@ type Command struct {
 	Stages        []*Stage               `protobuf:"bytes,142,rep,name=stages,proto3" json:"stages,omitempty"`                     // STAGE: the nodes that should read ahead
 	AfterRun      string                 `protobuf:"bytes,144,opt,name=after_run,json=afterRun,proto3" json:"after_run,omitempty"` // STAGE: the leader's run before the launch
 	Size          uint32                 `protobuf:"varint,143,opt,name=size,proto3" json:"size,omitempty"`                        // STAGE: the ranks of the coming run
+	Slots         uint32                 `protobuf:"varint,145,opt,name=slots,proto3" json:"slots,omitempty"`                      // STAGE: if not 0, its launcher deals them to this many nodes in blocks, whose sizes are only a guess
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,10 +327,18 @@ func (x *Command) GetSize() uint32 {
 	return 0
 }
 
+func (x *Command) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
 type Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Ranks         []*Span                `protobuf:"bytes,2,rep,name=ranks,proto3" json:"ranks,omitempty"`
+	Slot          uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"` // its place among the coming run's nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +385,13 @@ func (x *Stage) GetRanks() []*Span {
 		return x.Ranks
 	}
 	return nil
+}
+
+func (x *Stage) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
 }
 
 // Launcher is what only `kedge run` knows of where the job's time goes.
@@ -744,7 +760,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xcc\x06\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xe3\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -767,7 +783,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x02to\x18\x8d\x01 \x01(\tR\x02to\x12%\n" +
 	"\x06stages\x18\x8e\x01 \x03(\v2\f.kedge.StageR\x06stages\x12\x1c\n" +
 	"\tafter_run\x18\x90\x01 \x01(\tR\bafterRun\x12\x13\n" +
-	"\x04size\x18\x8f\x01 \x01(\rR\x04size\"\xa2\x02\n" +
+	"\x04size\x18\x8f\x01 \x01(\rR\x04size\x12\x15\n" +
+	"\x05slots\x18\x91\x01 \x01(\rR\x05slots\"\xa2\x02\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -794,10 +811,11 @@ const file_operator_proto_rawDesc = "" +
 	"\x05FORGO\x10*\x12\r\n" +
 	"\tGIVE_BACK\x10+\x12\f\n" +
 	"\aREQUEUE\x10\xc8\x01\"\x04\b\x16\x10\x16B\a\n" +
-	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\">\n" +
+	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"R\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
-	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\"\x86\x02\n" +
+	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x12\n" +
+	"\x04slot\x18\x03 \x01(\rR\x04slot\"\x86\x02\n" +
 	"\bLauncher\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x1d\n" +
 	"\n" +

@@ -80,10 +80,15 @@ func (rs *Restores) awaitsHolders(k *pb.Checkpoint) bool {
 }
 
 func errands(launch *pb.Command, record *pb.Record) (all []errand) {
-	if record == nil || record.Size != launch.Size && !arrays.Portable(record.Atlas) {
+	if record == nil {
 		return nil
 	}
 	owners, _ := ranks.Owners(record.Bundles, record.Size) // checked at the commit
+	if int(launch.Slots) == len(record.Bundles) {
+		return errandsBySlot(launch, record, owners)
+	} else if record.Size != launch.Size && !resized(launch, record) {
+		return nil
+	}
 	for _, stage := range launch.Stages {
 		wanted := stage.Ranks
 		if record.Size != launch.Size {
@@ -91,6 +96,24 @@ func errands(launch *pb.Command, record *pb.Record) (all []errand) {
 		}
 		for _, position := range PositionsOf(owners, wanted) {
 			all = append(all, errand{stage.Node, position, wanted})
+		}
+	}
+	return all
+}
+
+// resized reports whether a run seems to have another number of ranks than a checkpoint that it can restore all the same.
+func resized(launch *pb.Command, record *pb.Record) bool {
+	return record.Size != launch.Size && arrays.Portable(record.Atlas)
+}
+
+// errandsBySlot is for as many nodes as have saved. A script's srun may have counts of its own, as a coupled
+// model's does, and is likely to deal its ranks as it did before.
+func errandsBySlot(launch *pb.Command, record *pb.Record, owners []int32) (all []errand) {
+	positions := slices.Compact(owners) // in the order of their ranks
+	for _, stage := range launch.Stages {
+		if int(stage.Slot) < len(positions) {
+			position := int(positions[stage.Slot])
+			all = append(all, errand{stage.Node, position, record.Bundles[position].Ranks})
 		}
 	}
 	return all
@@ -117,7 +140,7 @@ func (rs *Restores) startErrand(e errand) bool {
 	if n == nil || !n.Live() {
 		return false
 	}
-	if b := k.Record.Bundles[e.position]; k.Record.Size != a.launch.Size && rs.onlyInStore(k, e.position) {
+	if b := k.Record.Bundles[e.position]; resized(a.launch, k.Record) && rs.onlyInStore(k, e.position) {
 		if a.fetches[e.position] == nil && fleet.Roomy(n, b) {
 			a.fetches[e.position] = rs.inspector.Fetch(n, k, e.position)
 			a.started = append(a.started, a.fetches[e.position])
