@@ -2,6 +2,7 @@
 
 A spare must take a dead node's ranks and leave the rest in place, or much of the state crosses the network
 at each failure. Release 3e4d1b8 did that with one file that had a line for each rank. Six kinds of launch broke it.
+Large jobs [no longer get such a list](placing-many-ranks.md), so it is no longer cut into parts either.
 
 | Launch | Cause | Fix |
 |---|---|---|

@@ -97,7 +97,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	if err == nil {
 		s.outputs, err = s.keepOutputs()
 	}
-	s.shape.Ordered, s.shape.Direct, s.shape.Scheduled = s.needsOrder(), s.launcher > mpi.Script, s.slurm != nil
+	s.shape.Ordered, s.shape.Direct, s.shape.Scheduled = s.shape.Ordered || s.needsOrder(), s.launcher > mpi.Script, s.slurm != nil
 	s.shape.Scripted, s.shape.PerRank = s.launcher == mpi.Script && s.local == nil, s.launcher == mpi.None && c.Simulate == nil
 	if err == nil && s.launcher != mpi.None {
 		s.scratch, err = os.MkdirTemp("", "kedge-run-")
@@ -113,13 +113,14 @@ func ownHosts(option, launcher string) error {
 	return errcode.New(errcode.Invalid, "kedge run chooses the hosts, so that spares can replace dead ones; remove %s from the arguments of %s", option, launcher)
 }
 
-// needsOrder reports whether the job may keep files on its nodes, and its launcher may sort the hosts. Its
-// files are put back by slot, so the slots must be in that order too. A script may do anything with its hosts.
+// needsOrder reports whether the launcher may sort the hosts, and the slots must be in that order too. They must if the job
+// may keep files on its nodes, which are put back by slot, or is large. A script may do anything with its hosts.
 func (s *site) needsOrder() bool {
 	if s.launcher == mpi.Script {
 		return s.local == nil && (s.watching() || s.inSlurm()) // as with `kedge files`
 	}
-	return s.local == nil && s.watching() && s.launcher >= mpi.OpenMPI && mpi.MapsItself(s.Command[1:])
+	mapsItself := s.launcher >= mpi.OpenMPI && mpi.MapsItself(s.Command[1:])
+	return s.local == nil && (s.watching() && mapsItself || s.launcher.InBlocks(s.shape.Ranks))
 }
 
 func (s *site) close() {

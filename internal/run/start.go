@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -269,6 +270,7 @@ func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []strin
 			env = append(env, rankenv.StartsRanks(os.Getpid()))
 		}
 	}
+	var dealing mpi.Dealing
 	switch {
 	case s.alone:
 	case s.launcher >= mpi.Mpirun:
@@ -276,12 +278,14 @@ func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []strin
 			env = append(env, mpi.HydraEnv(args, hosts)...)
 		}
 		args, err = mpi.PlaceMpirun(s.launcher, args, hosts, process.Listed(env), s.scratch)
+		dealing = s.launcher.Deals(len(hosts))
 	case s.launcher == mpi.Srun && s.inSlurm():
 		var more []string
 		args, more, err = s.slurm.Place(hosts, s.scratch)
-		args, env = slurm.WithSigwatch(args, s.Kedge), append(env, more...)
+		args, env, dealing = slurm.WithSigwatch(args, s.Kedge), append(env, more...), s.slurm.Dealing()
 	case s.mustUseStep() && (s.Ranks != 1 || s.reserve != nil || len(s.Hosts) > 0): // or else the command may be the one rank, beside an agent
 		env = append(env, "KEDGE_RUN="+rankenv.UnplacedPrefix+p.Run)
 	}
-	return args, env, err
+	// Whether a set's files are on the nodes is known only at its save.
+	return args, env, cmp.Or(err, noteDealing(s.scratch, dealing), s.admitBlocks(false))
 }

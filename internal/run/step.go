@@ -67,24 +67,24 @@ func prepareStep(l mpi.Launcher, args []string, hostfile string, helper bool) ([
 			return nil, err
 		}
 	}
+	var dealing mpi.Dealing
 	if l != mpi.Srun {
 		args, err = prepareMpirun(l, args, launched, scratch, job != nil)
+		dealing = l.Deals(l.RankOption(args))
 	} else if job != nil {
-		args, err = prepareSrun(job, args, launched, hostfile, helper)
+		args, dealing, err = job.PrepareSrun(args, launched, hostfile)
 	}
 	if err != nil || helper {
 		return args, err
 	}
-	return args, os.WriteFile(filepath.Join(scratch, stepStarted), nil, 0o600)
-}
-
-func prepareSrun(job slurm.Job, args, launched []string, hostfile string, helper bool) ([]string, error) {
-	args, err := job.PrepareSrun(args, launched, hostfile)
-	if err != nil || helper {
-		return args, err
+	if l == mpi.Srun && job != nil {
+		kedge, err := os.Executable()
+		if err != nil {
+			return nil, err
+		}
+		args = slurm.WithSigwatch(args, kedge)
 	}
-	kedge, err := os.Executable()
-	return slurm.WithSigwatch(args, kedge), err
+	return args, errors.Join(noteDealing(scratch, dealing), os.WriteFile(filepath.Join(scratch, stepStarted), nil, 0o600))
 }
 
 func prepareMpirun(l mpi.Launcher, args, launched []string, scratch string, inSlurm bool) ([]string, error) {
@@ -122,5 +122,5 @@ func (s *site) admitSet(onNodes bool) error {
 	if (s.mustUseStep() || bySlot) && !hasNote(s.scratch, stepStarted) {
 		return rankenv.ErrUnplaced
 	}
-	return nil
+	return s.admitBlocks(onNodes)
 }

@@ -13,6 +13,7 @@ import (
 
 	"halyard.example/kedge/internal/adapt/watched"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/firststart"
@@ -219,7 +220,7 @@ func (s *site) watcherCommand(nodes []*pb.Hello, env []string) (*exec.Cmd, func(
 		return s.onNode(nodes[0], env, []string{s.Kedge, "watcher", s.watcherName(nodes[0]), nodes[0].Socket})
 	}
 	hosts := facts.HostsOf(nodes)
-	cmd := s.slurm.Job().OwnSrun(context.Background(), "kedge-watcher", hosts, "--kill-on-bad-exit=1", "--nodelist="+strings.Join(hosts, ","),
+	cmd := s.slurm.Job().OwnSrun(context.Background(), "kedge-watcher", hosts, "--kill-on-bad-exit=1", "--nodelist="+topology.Fold(hosts),
 		"sh", "-c", `exec "$0" watcher "$SLURMD_NODENAME"`, s.Kedge)
 	return cmd, cmd.Start, nil
 }

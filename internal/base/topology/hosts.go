@@ -27,3 +27,18 @@ func Spread(ranks, nodes int) []int {
 	}
 	return counts
 }
+
+// ByRank returns each rank's node, when the nodes have so many ranks each.
+func ByRank[Node any](nodes []Node, counts []int) []Node {
+	ranks := 0
+	for _, n := range counts {
+		ranks += n
+	}
+	all := make([]Node, 0, ranks)
+	for i, n := range counts {
+		for range n {
+			all = append(all, nodes[i])
+		}
+	}
+	return all
+}

@@ -30,9 +30,10 @@ func MostSignals(status *pb.Status) (most uint32) {
 }
 
 // HostsOf returns the host of each node.
-func HostsOf(nodes []*pb.Hello) (hosts []string) {
-	for _, node := range nodes {
-		hosts = append(hosts, node.Host)
+func HostsOf(nodes []*pb.Hello) []string {
+	hosts := make([]string, len(nodes))
+	for i, node := range nodes {
+		hosts[i] = node.Host
 	}
 	return hosts
 }

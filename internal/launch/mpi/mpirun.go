@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,21 +29,17 @@ func (l Launcher) Counted(args []string, ranks int) []string {
 	return slices.Concat([]string{"-n", strconv.Itoa(ranks)}, args)
 }
 
-// HostfileName is the file in a launch's scratch directory that has each rank's host.
-const HostfileName = "hosts"
-
-// WriteHosts writes a file with a line for each rank's host.
-func WriteHosts(dir, name string, hosts []string) (string, error) {
-	path := filepath.Join(dir, name)
-	return path, os.WriteFile(path, []byte(strings.Join(hosts, "\n")+"\n"), 0o600)
-}
-
 // PlaceMpirun returns arguments with which the ranks start on hosts.
 func PlaceMpirun(l Launcher, args, hosts, env []string, dir string) ([]string, error) {
-	if l >= OpenMPI {
+	if l.InBlocks(len(hosts)) {
+		return fillOpenMPI(l, args, hosts, env, dir)
+	} else if l >= OpenMPI {
 		return placeOpenMPI(l, args, hosts, env, dir)
 	}
-	file, err := WriteHosts(dir, HostfileName, hosts)
+	if len(hosts) > MaxListed { // MPICH keeps the order of these too, but not every mpiexec need know them
+		hosts = withCounts("%s:%d", hosts)
+	}
+	file, err := WriteHosts(dir, "machines", hosts)
 	return slices.Concat([]string{"-machinefile", file}, args), err
 }
 
@@ -77,6 +72,21 @@ func placeOpenMPI(l Launcher, args, hosts, env []string, dir string) ([]string, 
 	return Arguments(all), nil
 }
 
+// fillOpenMPI gives it each node's number of slots, which its programs fill one after the other.
+func fillOpenMPI(l Launcher, args, hosts, env []string, dir string) ([]string, error) {
+	file, err := WriteHosts(dir, "machines", withCounts("%s slots=%d", hosts))
+	all := l.Programs(args)
+	for i, p := range all {
+		all[i].Options = slices.Concat(exportOptions(slices.Concat(os.Environ(), env)), p.Options)
+		if l == OpenMPI || i == 0 {
+			all[i].Options = slices.Concat([]string{"-machinefile", file}, all[i].Options)
+		} else if i == 1 {
+			all[0].Options = slices.Concat([]string{"--default-hostfile", file}, all[0].Options)
+		}
+	}
+	return Arguments(all), err
+}
+
 // MapsItself reports whether the user has told Open MPI how to deal the ranks to the hosts.
 func MapsItself(args []string) bool {
 	_, mapped := OpenMPI.findOption(args, "map-by", "N", "npernode", "npersocket", "pernode", "bynode", "rankfile")
@@ -96,7 +106,7 @@ func HydraEnv(args, hosts []string) []string {
 	}
 	// MPICH puts these words between srun's options and the proxy. It splits them at spaces only.
 	extra := os.Getenv("HYDRA_LAUNCHER_EXTRA_ARGS") + " sh -c " + strings.ReplaceAll(renumber, " ", "\t") + " sh"
-	return []string{"HYDRA_LAUNCHER_EXTRA_ARGS=" + extra, "KEDGE_NODES=" + strings.Join(slices.Compact(slices.Clone(hosts)), ",")}
+	return []string{"HYDRA_LAUNCHER_EXTRA_ARGS=" + extra, "KEDGE_NODES=" + strings.Join(Nodes(hosts), ",")}
 }
 
 // exportOptions has Open MPI pass env's settings to ranks on other hosts.

@@ -35,8 +35,9 @@ type Request struct {
 // end, nodes, signals and orphans also takes a nil one, for a site that has no Slurm.
 type Allocation struct {
 	job      Job
-	parts    []part // of the command
-	step     *Step  // of the last launch
+	parts    []part      // of the command
+	dealing  mpi.Dealing // if that is an srun
+	step     *Step       // of the last launch
 	turn     firststart.Turn
 	limit    *TimeLimit
 	orphans  *orphans
@@ -74,14 +75,22 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 	a.orphans = newOrphans(a.job, func(err error) {
 		r.Emit(supervisor.Event{Kind: "wait", Text: "waiting for Slurm to end an earlier launch: " + err.Error()})
 	})
-	if s, a.vacate = shapeOf(usable, a.parts), func() {}; len(a.job) == 1 && r.Hosts == nil && !r.Member {
-		s.First, a.vacate = makeRoom(len(s.Counts), len(s.Names))
+	first := 0
+	if s, a.vacate = shapeFor(usable, a.parts, r), func() {}; len(a.job) == 1 && r.Hosts == nil && !r.Member {
+		first, a.vacate = makeRoom(len(s.Counts), len(s.Names))
 	}
-	if s.First > 0 {
+	for slot := range s.Slots {
+		s.Slots[slot] += first
+	}
+	if r.Member { // it has yet to hear which nodes it gets
+		s.Slots = nil
+	}
+	a.dealing = usable.dealing(a.parts)
+	if first > 0 {
 		r.Emit(supervisor.Event{Kind: "agents", Text: "another `kedge run` has the job's first nodes; with --ensemble, they would not take the same spare either"})
 	}
 	a.NoteRemoved()
-	a.unguard = a.guard(r, shapeOf(a.job, nil).Names)
+	a.unguard = a.guard(r, a.job.hosts())
 	return a, s, nil
 }
 
@@ -134,7 +143,7 @@ func (a *Allocation) NoteRemoved() {
 	defer cancel()
 	if left, _ := HostsLeft(ctx); len(left) > 0 {
 		has := topology.Positions(left)
-		a.removed = slices.DeleteFunc(shapeOf(a.job, nil).Names, func(host string) bool { _, ok := has[host]; return ok })
+		a.removed = slices.DeleteFunc(a.job.hosts(), func(host string) bool { _, ok := has[host]; return ok })
 	}
 }
 
@@ -148,6 +157,9 @@ func (a *Allocation) ByComponent(hosts []string) [][]string {
 	}
 	return slices.DeleteFunc(groups, func(group []string) bool { return len(group) == 0 })
 }
+
+// Dealing returns how the job's srun deals its ranks.
+func (a *Allocation) Dealing() mpi.Dealing { return a.dealing }
 
 // Place returns the arguments and variables with which the job's srun starts its ranks on hosts. It writes their lists in dir.
 func (a *Allocation) Place(hosts []string, dir string) (args, env []string, err error) {

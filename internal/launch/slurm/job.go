@@ -38,7 +38,7 @@ func ThisJob() (Job, error) {
 			return nil, errcode.New(errcode.Invalid, "SLURM_JOB_ID is set, but SLURM_JOB_NODELIST%s is not; run this in sbatch or salloc, or unset it", suffix)
 		}
 		job[i] = component{id: os.Getenv("SLURM_JOB_ID" + suffix), hosts: hosts, tasks: envInt("SLURM_NTASKS" + suffix), perNode: envInt("SLURM_NTASKS_PER_NODE" + suffix)}
-		job[i].mostTasks = job[i].tasks
+		job[i].mostTasks, job[i].cpus = job[i].tasks, cpusOf(hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE"+suffix))
 	}
 	return job, nil
 }
@@ -82,36 +82,12 @@ func divideJob(job Job, r Request) (parts []part, err error) {
 	if r.Launcher == mpi.Script {
 		args = slices.Repeat([]string{":"}, len(job)-1) // it may use every component
 	}
-	if parts, err = divide(args, job, r.Ranks); errors.Is(err, errFewNodes) && r.Nodes > 0 {
+	if parts, err = divide(r.Launcher, args, job, r.Ranks); errors.Is(err, errFewNodes) && r.Nodes > 0 {
 		return nil, errcode.New(errcode.Invalid, "srun needs more nodes than the %d of --member-nodes; raise that", r.Nodes)
 	} else if err != nil {
 		return nil, err
 	}
-	// Files go back to their slots, so a job that may keep some there needs the same counts in every allocation.
-	if p := &parts[0]; len(parts) == 1 && len(job) == 1 && r.Hosts == nil && !r.Member && r.Launcher > mpi.Script && !r.Watched && !inSlurmsOrder(*p) {
-		p.counts = fit(p.counts, taskRoom(os.Getenv("SLURM_JOB_CPUS_PER_NODE"), envInt("SLURM_CPUS_PER_TASK")))
-	}
 	return parts, nil
-}
-
-// shapeOf gives each part the first free nodes of its component. The rest are spares.
-func shapeOf(job Job, parts []part) supervisor.Shape {
-	s, taken := supervisor.Shape{Components: componentOf(job)}, make([]int, len(job))
-	for _, p := range parts {
-		s.Names = append(s.Names, job[p.component].hosts[taken[p.component]:][:p.nodes]...)
-		s.Counts, s.Ranks = append(s.Counts, p.counts...), s.Ranks+p.ranks
-		for first := len(s.Parts); len(s.Parts) < len(s.Counts); {
-			if inSlurmsOrder(p) {
-				first = len(s.Parts) // a part for each node keeps them all in order
-			}
-			s.Parts = append(s.Parts, first)
-		}
-		taken[p.component] += p.nodes
-	}
-	for i, c := range job {
-		s.Names = append(s.Names, c.hosts[taken[i]:]...)
-	}
-	return s
 }
 
 func componentOf(job Job) map[string]int {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"strings"
 
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/supervisor"
@@ -17,7 +18,7 @@ func (job Job) TryStep(ctx context.Context, nodes []*pb.Hello) *supervisor.Exit 
 	defer cancel()
 	for _, group := range job.Groups(nodes) {
 		hosts := facts.HostsOf(group)
-		cmd := job.OwnSrun(ctx, "kedge-probe", hosts, "--nodelist="+strings.Join(hosts, ","), "true")
+		cmd := job.OwnSrun(ctx, "kedge-probe", hosts, "--nodelist="+topology.Fold(hosts), "true")
 		cmd.Dir, cmd.WaitDelay = "/", waits.TermGrace // the job may have removed this process's directory
 		if out, err := cmd.CombinedOutput(); err != nil {
 			return &supervisor.Exit{Failure: cmp.Or(strings.Join(strings.Fields(string(out)), " "), err.Error())}

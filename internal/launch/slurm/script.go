@@ -14,15 +14,22 @@ import (
 )
 
 // PrepareSrun sets the environment of a script's srun in this process, and returns its arguments. launched has each rank's host.
-func (job Job) PrepareSrun(args, launched []string, hostfile string) ([]string, error) {
+func (job Job) PrepareSrun(args, launched []string, hostfile string) ([]string, mpi.Dealing, error) {
 	if os.Setenv("SLURM_HOSTFILE", hostfile); withinNode(mpi.Program{}) == "" {
 		os.Setenv("SLURM_DISTRIBUTION", "arbitrary")
 	}
-	args, hosts, err := placeStep(Exporting(args, os.Environ()), job, launched, filepath.Dir(hostfile))
-	if len(mpi.Srun.Programs(args)) == 1 {
-		process.Setenv(stepNodesEnv(job, hosts))
+	step, err := placeStep(Exporting(args, os.Environ()), job, launched, filepath.Dir(hostfile))
+	if len(mpi.Srun.Programs(step.args)) == 1 {
+		process.Setenv(stepNodesEnv(job, step.hosts))
 	}
-	return args, err
+	return step.args, step.dealing, err
+}
+
+// placedStep is an srun of a script.
+type placedStep struct {
+	args    []string
+	hosts   []string // of its ranks
+	dealing mpi.Dealing
 }
 
 // asListed returns p's arguments with the distribution that takes the ranks from a list of hosts.
@@ -32,55 +39,80 @@ func asListed(p mpi.Program) []string {
 	return mpi.Arguments([]mpi.Program{bare})
 }
 
-// placeStep places an srun that SLURM_HOSTFILE cannot. launched has each rank's host.
-// It also returns the hosts of the step's ranks.
-func placeStep(args []string, job Job, launched []string, scratch string) (placed, hosts []string, err error) {
-	all := mpi.Srun.Programs(args)
+// placeStep places a script's srun. launched has each rank's host.
+func placeStep(args []string, job Job, launched []string, scratch string) (placedStep, error) {
+	all, n := mpi.Srun.Programs(args), mpi.Srun.RankOption(args)
 	plain := len(all) == 1 && len(job) == 1 && all[0].Number(nodeOptions...) == 0
 	reshaped := plain && hasOwnShape(all[0], job[0], launched)
-	if plain && !reshaped && len(launched) <= maxListed && withinNode(all[0]) == "" {
-		// srun follows the list whatever the distribution, but takes the number of tasks from it only for "arbitrary".
-		how, _ := all[0].Cut(distributionOptions...)
-		if cmp.Or(how, os.Getenv("SLURM_DISTRIBUTION")) != "arbitrary" {
-			args = asListed(all[0])
-		}
-		hosts = launched[:min(len(launched), cmp.Or(mpi.Srun.RankOption(args), len(launched)))]
-		return args, hosts, checkPerNode(all[0], mpi.Srun.RankOption(args), len(slices.Compact(slices.Clone(hosts))))
+	if plain && !reshaped && withinNode(all[0]) == "" {
+		return placeOnFirst(args, job, launched[:min(len(launched), cmp.Or(n, len(launched)))], scratch)
 	}
-	if n := mpi.Srun.RankOption(args); reshaped && n > len(launched) && n == job[0].tasks && len(slices.Compact(slices.Clone(launched))) < len(job[0].hosts) {
-		return nil, nil, errcode.New(errcode.Invalid, "srun is told to start %d ranks, which counts the spares' as SLURM_NTASKS does; leave out -n to start the other nodes' %d", n, len(launched))
+	countsSpares := n > len(launched) && n == job[0].tasks && len(mpi.Nodes(launched)) < len(job[0].hosts)
+	if reshaped && countsSpares {
+		return placedStep{}, errcode.New(errcode.Invalid, "srun is told to start %d ranks, which counts the spares' as SLURM_NTASKS does; leave out -n to start the other nodes' %d", n, len(launched))
 	}
-	if job = slices.Clone(job); reshaped {
+	order := topology.Positions(job.hosts())
+	if job = job.launchedOn(launched); reshaped {
 		job[0].perNode = 0
 	}
-	nodes, in, order := slices.Compact(slices.Clone(launched)), componentOf(job), topology.Positions(shapeOf(job, nil).Names)
-	for i := range job {
-		c := &job[i]
-		c.hosts = slices.DeleteFunc(slices.Clone(nodes), func(host string) bool { return in[host] != i })
-		c.tasks = len(slices.DeleteFunc(slices.Clone(launched), func(host string) bool { return in[host] != i }))
-	}
-	parts, err := divide(args, job, 0)
+	parts, err := divide(mpi.Srun, args, job, 0)
 	if err != nil {
-		return nil, nil, err
+		return placedStep{}, err
 	}
 	if reshaped { // as Slurm would, so that no rank moves if keepOrder leaves a distribution out later
 		slices.SortFunc(parts[0].counts, func(a, b int) int { return b - a })
 	}
-	if len(parts) > 1 || inSlurmsOrder(parts[0]) { // see sortParts in the supervisor
+	if len(parts) > 1 || parts[0].inBlocks { // see sortParts in the supervisor
 		for _, c := range job {
 			slices.SortFunc(c.hosts, func(a, b string) int { return order[a] - order[b] })
 		}
 	}
-	shape := shapeOf(job, parts)
-	for slot, n := range shape.Counts {
-		hosts = append(hosts, slices.Repeat(shape.Names[slot:slot+1], n)...)
+	return placeParts(parts, job, scratch)
+}
+
+// placeOnFirst places an srun that takes the first lines of the launch's list, which are hosts.
+func placeOnFirst(args []string, job Job, hosts []string, scratch string) (placedStep, error) {
+	p := part{Program: mpi.Srun.Programs(args)[0], ranks: len(hosts), nodes: len(mpi.Nodes(hosts))}
+	if err := checkPerNode(p.Program, mpi.Srun.RankOption(args), p.nodes); err != nil {
+		return placedStep{}, err
 	}
+	if mpi.Srun.InBlocks(p.ranks) {
+		p.deal(true)
+		return placeParts([]part{p}, job.launchedOn(hosts), scratch)
+	}
+	// srun follows SLURM_HOSTFILE whatever the distribution, but takes the number of tasks from it only for "arbitrary".
+	if how, _ := p.Cut(distributionOptions...); cmp.Or(how, os.Getenv("SLURM_DISTRIBUTION")) != "arbitrary" {
+		args = asListed(p.Program)
+	}
+	return placedStep{args, hosts, mpi.ByList}, nil
+}
+
+// launchedOn returns the job as if it had only the nodes and tasks of a list of ranks' hosts.
+func (job Job) launchedOn(launched []string) Job {
+	in, narrowed := componentOf(job), slices.Clone(job)
+	for i := range narrowed {
+		narrowed[i].hosts, narrowed[i].tasks = nil, 0
+	}
+	var c *component
+	for rank, host := range launched {
+		if rank == 0 || host != launched[rank-1] {
+			c = &narrowed[in[host]]
+			c.hosts = append(c.hosts, host)
+		}
+		c.tasks++
+	}
+	return narrowed
+}
+
+// placeParts gives each part the first free nodes of its component.
+func placeParts(parts []part, job Job, scratch string) (placedStep, error) {
+	shape := shapeOf(job, parts, false)
+	step := placedStep{hosts: topology.ByRank(shape.SlotNames(), shape.Counts), dealing: job.dealing(parts)}
 	dir, err := os.MkdirTemp(scratch, "step-") // steps may run side by side
-	if err != nil {
-		return nil, nil, err
+	if err == nil {
+		step.args, err = placeSrun(parts, step.hosts, len(job), dir)
 	}
-	placed, err = placeSrun(parts, hosts, len(job), dir)
-	return placed, hosts, err
+	return step, err
 }
 
 // hasOwnShape reports whether p asks for some tasks on each node, which the list would crowd on its first nodes, or for more than that has.
@@ -93,7 +125,7 @@ func hasOwnShape(p mpi.Program, job component, launched []string) bool {
 	case n == 0:
 		return perNode && job.tasks == 0 // the job's number of tasks outweighs it
 	}
-	return perNode || n > len(launched) || n == len(job.hosts) || n == len(slices.Compact(slices.Clone(launched)))
+	return perNode || n > len(launched) || n == len(job.hosts) || n == len(mpi.Nodes(launched))
 }
 
 // Order is how a script's step takes the launch's list of hosts.
@@ -113,8 +145,9 @@ func (job Job) FollowList(l mpi.Launcher, args, launched []string) ([]string, Or
 		return args, NoOrder
 	}
 	order := topology.Positions(job[0].hosts)
-	sorted := slices.IsSortedFunc(launched, func(a, b string) int { return order[a] - order[b] })
-	listable := l == mpi.Srun && len(all) == 1 && len(launched) <= maxListed || l == mpi.Mpirun || l >= mpi.OpenMPI && !mpi.MapsItself(args)
+	sorted := slices.IsSortedFunc(mpi.Nodes(launched), func(a, b string) int { return order[a] - order[b] })
+	sorts := l == mpi.Srun && len(all) > 1 || l >= mpi.OpenMPI && mpi.MapsItself(args)
+	listable := !sorts && !l.InBlocks(mostRanks(l, args, launched))
 	if listable && !sorted && l == mpi.Srun && withinNode(all[0]) != "" {
 		fmt.Fprintln(os.Stderr, "kedge run: --distribution is left out, so that each rank stays with its files after a spare")
 		args = asListed(all[0])
@@ -125,4 +158,10 @@ func (job Job) FollowList(l mpi.Launcher, args, launched []string) ([]string, Or
 		return args, SortedAlike
 	}
 	return args, SortedOtherwise
+}
+
+// mostRanks is an upper bound on the ranks of a step with one program, or of an mpirun.
+func mostRanks(l mpi.Launcher, args, launched []string) int {
+	perNode := l.Programs(args)[0].Number(perNodeOptions...)
+	return cmp.Or(l.RankOption(args), max(len(launched), perNode*len(mpi.Nodes(launched))))
 }

@@ -14,9 +14,6 @@ import (
 	"halyard.example/kedge/internal/launch/mpi"
 )
 
-// maxListed is how many tasks srun can place from one list of hosts: MAX_RANGES in Slurm's hostlist.c.
-const maxListed = 256 << 10
-
 var (
 	nodeOptions         = []string{"-N", "--nodes"}
 	perNodeOptions      = []string{"--ntasks-per-node", "--tasks-per-node"}
@@ -31,6 +28,7 @@ type component struct {
 	tasks, perNode int // as asked of sbatch; 0 if they were not
 	mostTasks      int // for an srun with no -n, on however few of the hosts; 0: no limit
 	spares         int
+	cpus           map[string]int // the job's, by host
 }
 
 // part is one program of an srun, on nodes that no other shares.
@@ -39,6 +37,7 @@ type part struct {
 	component    int
 	ranks, nodes int
 	counts       []int // of each node's ranks
+	inBlocks     bool  // srun gets only its nodes, and deals the ranks to them in its own order
 }
 
 // withinNode returns how the user has asked for p's ranks to be dealt to a node's sockets and cores, as in ":block", or "".
@@ -54,10 +53,9 @@ func withinNode(p mpi.Program) string {
 	return ""
 }
 
-func inSlurmsOrder(p part) bool { return withinNode(p.Program) != "" }
-
-// divide shares the working nodes among srun's programs. It needs ranks only for a sole program with no -n.
-func divide(args []string, job Job, ranks int) ([]part, error) {
+// divide shares the working nodes among a launcher's programs. It needs ranks only for a sole program with no -n.
+// Only srun's arguments say how.
+func divide(l mpi.Launcher, args []string, job Job, ranks int) ([]part, error) {
 	parts, err := assign(mpi.Srun.Programs(args), len(job))
 	if err != nil {
 		return nil, err
@@ -76,28 +74,27 @@ func divide(args []string, job Job, ranks int) ([]part, error) {
 			return nil, err
 		}
 	}
-	var listable []part
-	for _, p := range parts {
-		listable = append(listable, p.split()...)
+	tooMany := l == mpi.Srun && l.InBlocks(ranksOf(parts))
+	for i := range parts {
+		parts[i].deal(tooMany || withinNode(parts[i].Program) != "")
 	}
-	return listable, nil
+	return parts, nil
 }
 
-// split spreads p's ranks over its nodes, and cuts it between nodes if it has more than srun can list.
-func (p part) split() (pieces []part) {
-	if inSlurmsOrder(p) {
-		p.counts = topology.Spread(p.ranks, p.nodes)
+func ranksOf(parts []part) (sum int) {
+	for _, p := range parts {
+		sum += p.ranks
+	}
+	return sum
+}
+
+func isInBlocks(p part) bool { return p.inBlocks }
+
+// deal spreads p's ranks over its nodes.
+func (p *part) deal(inBlocks bool) {
+	if p.counts, p.inBlocks = topology.Spread(p.ranks, p.nodes), inBlocks; inBlocks {
 		slices.SortFunc(p.counts, func(a, b int) int { return b - a }) // Slurm gives the first nodes one more
-		return []part{p}
 	}
-	for _, n := range topology.Spread(p.ranks, p.nodes) {
-		if len(pieces) == 0 || pieces[len(pieces)-1].ranks+n > maxListed {
-			pieces = append(pieces, part{Program: p.Program, component: p.component})
-		}
-		last := &pieces[len(pieces)-1]
-		last.ranks, last.nodes, last.counts = last.ranks+n, last.nodes+1, append(last.counts, n)
-	}
-	return pieces
 }
 
 // assign gives each program its component, as srun does. One that names several runs in each.
@@ -169,14 +166,14 @@ func checkPerNode(p mpi.Program, ranks, nodes int) error {
 	return nil
 }
 
-// placeSrun returns srun's arguments for parts whose ranks are on hosts. Each
-// gets a list of hosts, which from Slurm 23.11 rules out a number of nodes.
+// placeSrun returns srun's arguments for parts whose ranks are on hosts. Each gets a list of its nodes,
+// or of its ranks' hosts. From Slurm 23.11, the second rules out a number of nodes.
 func placeSrun(parts []part, hosts []string, components int, dir string) ([]string, error) {
 	placed := make([]mpi.Program, len(parts))
 	for i, p := range parts {
 		listed, how := hosts[:p.ranks], []string{"--distribution=arbitrary"}
-		if inSlurmsOrder(p) {
-			listed, how = slices.Compact(slices.Clone(listed)), []string{"--distribution=block" + withinNode(p.Program) + ",NoPack", fmt.Sprint("--nodes=", p.nodes)}
+		if p.inBlocks {
+			listed, how = mpi.Nodes(listed), []string{"--distribution=block" + withinNode(p.Program) + ",NoPack", fmt.Sprint("--nodes=", p.nodes)}
 		}
 		file, err := mpi.WriteHosts(dir, fmt.Sprint("hosts.", i), listed)
 		if err != nil {

@@ -2,7 +2,6 @@ package slurm
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/supervisor"
 )
 
 func hostRange(prefix string, n int) (hosts []string) {
@@ -17,6 +17,12 @@ func hostRange(prefix string, n int) (hosts []string) {
 		hosts = append(hosts, fmt.Sprint(prefix, i))
 	}
 	return hosts
+}
+
+// slotsFirst returns the nodes with ranks, and then the spares.
+func slotsFirst(s supervisor.Shape) []string {
+	working := s.SlotNames()
+	return append(working, slices.DeleteFunc(s.Names, func(name string) bool { return slices.Contains(working, name) })...)
 }
 
 func TestDivide(t *testing.T) {
@@ -40,35 +46,14 @@ func TestDivide(t *testing.T) {
 		{mixed, "--het-group 1 true", "[b0 a0 a1 a2] [2]"},
 		{mixed, "true : true : true", "the job has 2"},
 	} {
-		parts, err := divide(strings.Fields(c.args), c.job, 0)
+		parts, err := divide(mpi.Srun, strings.Fields(c.args), c.job, 0)
 		if err != nil {
 			require.ErrorContains(t, err, c.want, c.args)
 			continue
 		}
-		s := shapeOf(c.job, parts)
-		require.Equal(t, c.want, fmt.Sprint(s.Names, s.Counts), c.args)
+		s := shapeOf(c.job, parts, false)
+		require.Equal(t, c.want, fmt.Sprint(slotsFirst(s), s.Counts), c.args)
 	}
-}
-
-// Halyard's 393,216 ranks are more than srun can read from one list.
-func TestALongListOfHostsIsCutBetweenNodes(t *testing.T) {
-	var hosts, listed []string
-	for _, host := range hostRange("n", 2048) {
-		hosts = append(hosts, slices.Repeat([]string{host}, 192)...)
-	}
-	args, _, err := placeStep(strings.Fields("-N 2048 -m block --label true -N 1"), Job{{hosts: hostRange("n", 2050)}}, hosts, t.TempDir())
-	require.NoError(t, err)
-	for _, p := range mpi.Srun.Programs(args) {
-		file, _ := p.Cut("--nodelist")
-		text, err := os.ReadFile(file)
-		require.NoError(t, err)
-		own := strings.Fields(string(text))
-		require.LessOrEqual(t, len(own), maxListed)
-		require.Zero(t, len(own)%192)
-		require.Equal(t, mpi.Program{Options: []string{fmt.Sprint("--ntasks=", len(own)), "--nodelist=" + file, "--distribution=arbitrary", "--label"}, Command: []string{"true", "-N", "1"}}, p)
-		listed = append(listed, own...)
-	}
-	require.True(t, slices.Equal(hosts, listed))
 }
 
 func TestAScriptsSrunForEachNodeIsSpread(t *testing.T) {
@@ -77,14 +62,14 @@ func TestAScriptsSrunForEachNodeIsSpread(t *testing.T) {
 		"true": "n0 n0 n3 n3 n2 n2", "-n 1 true": "n0", "-n 2 true": "n0 n0", "-n 3 true": "n0 n3 n2", "--ntasks-per-node=1 true": "n0 n3 n2",
 		"-n 4 --ntasks-per-node=2 true": "n0 n0 n3 n3",
 	} {
-		_, hosts, err := placeStep(strings.Fields(args), job, strings.Fields("n0 n0 n3 n3 n2 n2"), scratch)
+		step, err := placeStep(strings.Fields(args), job, strings.Fields("n0 n0 n3 n3 n2 n2"), scratch)
 		require.NoError(t, err)
-		require.Equal(t, strings.Fields(want), hosts, args)
+		require.Equal(t, strings.Fields(want), step.hosts, args)
 	}
 	job[0].tasks = 8
-	_, hosts, err := placeStep(strings.Fields("--ntasks-per-node=1 true"), job, strings.Fields("n0 n0 n3 n3 n2 n2"), scratch)
+	step, err := placeStep(strings.Fields("--ntasks-per-node=1 true"), job, strings.Fields("n0 n0 n3 n3 n2 n2"), scratch)
 	require.NoError(t, err)
-	require.Len(t, hosts, 6)
+	require.Len(t, step.hosts, 6)
 }
 
 func TestADistributionWithinNodesIsKept(t *testing.T) {
@@ -96,17 +81,22 @@ func TestADistributionWithinNodesIsKept(t *testing.T) {
 		{"", "-mplane=4 true", "block:block"},
 	} {
 		t.Setenv("SLURM_DISTRIBUTION", c.env)
-		args, hosts, err := placeStep(strings.Fields(c.args), job, launched, t.TempDir())
+		step, err := placeStep(strings.Fields(c.args), job, launched, t.TempDir())
 		require.NoError(t, err)
-		require.Equal(t, []string{"--distribution=" + c.want + ",NoPack", "--nodes=3", "true"}, args[2:])
-		require.Equal(t, []string{"n0", "n0", "n2", "n2", "n3"}, hosts)
+		require.Equal(t, []string{"--distribution=" + c.want + ",NoPack", "--nodes=3", "true"}, step.args[2:])
+		require.Equal(t, []string{"n0", "n0", "n2", "n2", "n3"}, step.hosts)
 	}
 }
 
 func TestRanksAreFittedToUnevenNodes(t *testing.T) {
-	require.Equal(t, []int{4, 4, 1}, fit([]int{3, 3, 3}, taskRoom("8(x2),2", 2)))
-	require.Equal(t, []int{2, 1, 2}, fit([]int{2, 1, 2}, taskRoom("4(x4)", 0)))
-	require.Equal(t, []int{3, 3}, fit([]int{3, 3}, taskRoom("4,1", 0)))
+	room := func(nodes int, cpus string, cpusPerTask int) []int {
+		hosts := hostRange("n", nodes)
+		return component{cpus: cpusOf(hosts, cpus)}.taskRoom(hosts, cpusPerTask)
+	}
+	require.Equal(t, []int{4, 3, 1, 3}, fit([]int{3, 3, 3, 2}, room(4, "8(x2),1,8", 1)))
+	require.Equal(t, []int{4, 4, 1}, fit([]int{3, 3, 3}, room(3, "8(x2),2", 2)))
+	require.Equal(t, []int{2, 1, 2}, fit([]int{2, 1, 2}, room(4, "4(x4)", 0)))
+	require.Equal(t, []int{3, 3}, fit([]int{3, 3}, room(2, "4,1", 0)))
 	require.Equal(t, []int{3, 3}, fit([]int{3, 3}, nil))
 }
 
@@ -114,7 +104,7 @@ func TestADistributionYieldsToAListThatIsOutOfOrder(t *testing.T) {
 	job, spared := Job{{hosts: hostRange("n", 4)}}, []string{"n0", "n3", "n2"}
 	args, order := job.FollowList(mpi.Srun, strings.Fields("-m block:cyclic true"), spared)
 	require.Equal(t, Listed, order)
-	_, hosts, err := placeStep(args, job, spared, t.TempDir())
+	step, err := placeStep(args, job, spared, t.TempDir())
 	require.NoError(t, err)
-	require.Equal(t, spared, hosts)
+	require.Equal(t, spared, step.hosts)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/topology"
+	"halyard.example/kedge/internal/launch/mpi"
 )
 
 // stepNodesEnv returns the variables for an srun with one program, whose ranks are on hosts.
@@ -16,7 +17,7 @@ func stepNodesEnv(job Job, hosts []string) []string {
 	if len(job) > 1 {
 		return nil
 	}
-	used := topology.Positions(hosts)
+	used := topology.Positions(mpi.Nodes(hosts))
 	nodes := slices.DeleteFunc(slices.Clone(job[0].hosts), func(host string) bool { _, ok := used[host]; return !ok })
 	return []string{"SLURM_JOB_NODELIST=" + topology.Fold(nodes)}
 }

@@ -43,10 +43,12 @@ func (s *supervisor) readAhead() {
 	command := &pb.Command{Verb: pb.Command_STAGE, Size: uint32(s.layout.Ranks), AfterRun: s.before.GetRun().GetId()}
 	if s.Watched {
 		command.Size = uint32(len(s.layout.slots))
+	} else if s.layout.Ordered {
+		command.Slots = uint32(len(s.layout.slots))
 	}
 	for slot, name := range s.layout.slots {
 		if a.newcomers[name] {
-			command.Stages = append(command.Stages, &pb.Stage{Node: name, Ranks: s.layout.ranksOf(slot)})
+			command.Stages = append(command.Stages, &pb.Stage{Node: name, Ranks: s.layout.ranksOf(slot), Slot: uint32(slot)})
 		}
 	}
 	a.told, s.out.Commands = now, append(s.out.Commands, command)

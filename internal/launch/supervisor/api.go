@@ -4,9 +4,9 @@ package supervisor
 
 import (
 	"os"
-	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -144,12 +144,7 @@ type Plan struct {
 }
 
 // ByRank returns each rank's node.
-func (p Plan) ByRank() (nodes []*pb.Hello) {
-	for slot, n := range p.Counts {
-		nodes = append(nodes, slices.Repeat(p.Nodes[slot:slot+1], n)...)
-	}
-	return nodes
-}
+func (p Plan) ByRank() []*pb.Hello { return topology.ByRank(p.Nodes, p.Counts) }
 
 // IdleNode is one of the job's that has no ranks in a launch.
 type IdleNode struct {
@@ -160,8 +155,8 @@ type IdleNode struct {
 
 // Shape is what a site knows about the job before any node has answered.
 type Shape struct {
-	Names   []string // the nodes in rank order; nil: all that the leader lists
-	First   int      // the index of the first that gets ranks
+	Names   []string // the nodes, in the order to which a launcher may sort them; nil: all that the leader lists
+	Slots   []int    // the index in Names of each slot's first node; nil: the first ones
 	Joining bool     // their agents have only just been started
 	Ranks   int      // 0: as many as the checkpoints have, or one a node
 	Counts  []int    // of each slot's ranks; nil: they are spread over every node but the spares
@@ -175,4 +170,12 @@ type Shape struct {
 	Scheduled  bool  // Slurm starts the ranks, and may signal them and not this process
 	Ordered    bool  // the slots' nodes stay in the order of names
 	Parts      []int // each slot's part of an srun; nil outside Slurm
+}
+
+// SlotNames returns the nodes of Slots.
+func (s Shape) SlotNames() (names []string) {
+	for _, i := range s.Slots {
+		names = append(names, s.Names[i])
+	}
+	return names
 }

@@ -11,7 +11,6 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/topology"
-	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/launch/facts"
@@ -40,12 +39,6 @@ type layout struct {
 
 	mostUp int
 	joined time.Time // when mostUp last rose
-}
-
-// move is a node taking a slot.
-type move struct {
-	from, to string
-	ranks    []*pb.Span
 }
 
 // without returns a status in which some nodes are down, whatever their agents say.
@@ -93,8 +86,7 @@ func (l *layout) complete(now time.Time, status *pb.Status) bool {
 	return !l.Joining || up >= len(l.Names)-len(l.removed) || now.Sub(l.joined) > waits.JoinWait
 }
 
-// choose gives the first nodes of the pool a slot each, dead or alive, so that
-// one command places the ranks alike every time.
+// choose gives out the slots with no regard to which nodes are alive, so that one command places the ranks alike every time.
 func (l *layout) choose(status *pb.Status) error {
 	pool := l.pool(facts.ByName(status))
 	working := len(pool) - l.spares
@@ -105,7 +97,9 @@ func (l *layout) choose(status *pb.Status) error {
 		l.Ranks = cmp.Or(l.Ranks, int(facts.Newest(status).GetSize()), working)
 		l.Counts = topology.Spread(l.Ranks, min(working, l.Ranks))
 	}
-	l.slots = slices.Clone(pool[l.First:][:len(l.Counts)])
+	if l.slots = l.SlotNames(); l.slots == nil {
+		l.slots = slices.Clone(pool[:len(l.Counts)])
+	}
 	if l.Ordered { // a part for each node keeps them all in order
 		l.Parts = make([]int, len(l.slots))
 		for slot := range l.Parts {
@@ -186,73 +180,6 @@ func (l *layout) filter(keep func(string) bool) []string {
 	return slices.DeleteFunc(slices.Clone(l.slots), func(name string) bool { return !keep(name) })
 }
 
-// sparesFor returns the live nodes that could take one's slot, and that are sick, or that are not.
-func (l *layout) sparesFor(node string, nodes map[string]*pb.NodeStatus, sick bool) []string {
-	taken := make(map[string]bool, len(l.slots))
-	for _, name := range l.slots {
-		taken[name] = true
-	}
-	return slices.DeleteFunc(slices.Clone(l.pool(nodes)), func(name string) bool {
-		return taken[name] || !nodes[name].GetUp() || (nodes[name].Sick != "") != sick || l.Components[name] != l.Components[node]
-	})
-}
-
-// replace gives the slots of dead and sick nodes to spares, as far as they last.
-func (l *layout) replace(status *pb.Status, ranksMustStay bool) []move {
-	nodes := facts.ByName(status)
-	before, curable := slices.Clone(l.slots), l.curable(nodes)
-	for slot, name := range l.slots {
-		gone := l.dead(nodes[name])
-		if !gone && !slices.Contains(curable, name) {
-			continue
-		}
-		spares := l.sparesFor(name, nodes, false)
-		if len(spares) == 0 && gone {
-			spares = l.sparesFor(name, nodes, true)
-		}
-		if len(spares) > 0 {
-			l.slots[slot] = pickSpare(nodes, name, fittest(nodes, spares))
-		}
-	}
-	if !ranksMustStay {
-		l.sortParts(l.pool(nodes))
-	}
-	var moves []move
-	for slot, name := range before {
-		if name != l.slots[slot] {
-			moves = append(moves, move{name, l.slots[slot], l.ranksOf(slot)})
-		}
-	}
-	return moves
-}
-
-// sortParts trades nodes until each part's all come before the next part's, within a
-// component. Slurm's PMIx numbers a step's nodes part by part but lists them sorted,
-// and MPI_Init fails if the two differ. A spare costs one trade for each border that it crosses.
-func (l *layout) sortParts(pool []string) {
-	order := topology.Positions(pool)
-	slotsOf := map[int][]int{}
-	for slot := range l.Parts {
-		component := l.Components[l.slots[slot]]
-		slotsOf[component] = append(slotsOf[component], slot)
-	}
-	for _, slots := range slotsOf {
-		held := slices.SortedFunc(slices.Values(slots), func(a, b int) int { return order[l.slots[a]] - order[l.slots[b]] })
-		// The node in held[i] belongs in the part of slots[i].
-		arriving := map[int][]string{}
-		var vacated []int
-		for i, slot := range held {
-			if part := l.Parts[slots[i]]; part != l.Parts[slot] {
-				arriving[part], vacated = append(arriving[part], l.slots[slot]), append(vacated, slot)
-			}
-		}
-		for _, slot := range vacated {
-			part := l.Parts[slot]
-			l.slots[slot], arriving[part] = arriving[part][0], arriving[part][1:]
-		}
-	}
-}
-
 func (l *layout) ranksOf(slot int) []*pb.Span {
 	if l.watched {
 		return ranks.Spans([]uint32{uint32(slot)})
@@ -293,22 +220,4 @@ func (l *layout) idle(status *pb.Status) (all []IdleNode) {
 		}
 	}
 	return all
-}
-
-func pickSpare(nodes map[string]*pb.NodeStatus, gone string, spares []string) string {
-	describe := func(name string) placement.Node {
-		hello := nodes[name].GetHello()
-		return placement.Node{Name: name, Domain: hello.GetDomain(), Diskless: hello.GetDiskless() || nodes[name].GetDiskTrouble() != ""}
-	}
-	var live, idle []placement.Node
-	for name, n := range nodes {
-		if n.Up {
-			live = append(live, describe(name))
-		}
-	}
-	for _, name := range spares {
-		idle = append(idle, describe(name))
-	}
-	spare, _ := placement.Spare(idle, live, describe(gone))
-	return spare.Name
 }

@@ -312,10 +312,14 @@ func (s *supervisor) fill() string {
 		}
 	}
 	s.mourn()
-	for _, m := range s.layout.replace(s.Status, s.RanksMustStay) {
-		s.say("spare", "%s takes the place of %s", m.to, m.from)
-		s.ahead.welcome(m.to)
+	swaps, moved := s.layout.replace(s.Status, s.RanksMustStay)
+	for _, swap := range swaps {
+		s.say("spare", "%s takes the place of %s", swap.spare, swap.gone)
 	}
+	if len(moved) > len(swaps) {
+		s.say("spare", "the nodes must stay in order, so ranks move to %s", facts.List(moved))
+	}
+	s.ahead.welcome(moved...)
 	if down := s.layout.down(s.Status); len(down) > 0 && s.Nodes != nil {
 		return facts.List(down) + " to return, or a spare of the ensemble"
 	} else if len(down) > 0 {
