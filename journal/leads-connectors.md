@@ -5,7 +5,7 @@ Models went through these. SCR 4fca9d45 and VeloC 7e9b3bd were read, and not run
 | Lead | Run on the real programs | Outcome |
 |---|---|---|
 | A torn set is saved if another node made its directory. | Yes, with two views of one directory | It shows, and [is open](bugs/watch-torn-set-in-others-directory.md). |
-| The caches of NFS or Lustre mislead the watcher. | Only with GlusterFS and MooseFS, and a client for each of two nodes | After four crashes in mid-write, each restore and all 60 rows were exact on both. MooseFS was set to remember names for 5 s. A rank that wrote a set again within that time of a relaunch reached its old file in `kedge-aside-*`, so that set was not saved, which the job said. Left, since every node would have to look up each name that was moved. |
+| The caches of NFS or Lustre mislead the watcher. | Only with GlusterFS and MooseFS, and a client for each of two nodes | After four crashes in mid-write, each restore and all 60 rows were exact on both. MooseFS was set to remember names for 5 s. A rank that wrote a set again within that time of a relaunch reached its old file in `kedge-aside-*`, so that set was not saved, which the job said. That is [now mended](bugs/cached-name-hides-set.md) for MooseFS. |
 | A checkpoint of GROMACS with a gap passes its check. | Earlier, with every value of many bytes | [One made-up byte passes](built-in-checks.md). The format has no checksum, so a file that still parses is like a whole one. |
 | A skewed clock decides what is input after a requeue. | Yes, with a private Slurm | Shown and [fixed](bugs/requeue-by-fast-clock-takes-input.md). |
 | A link to nothing is lost if its set is removed before the save. | Earlier | It did not show. |

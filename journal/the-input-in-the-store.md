@@ -27,3 +27,5 @@ Neither was timed. A user who removes the input between runs, or goes on from th
 ## Not closed
 
 Other patterns begin a new record. [Input that the script brings](bugs/watch-input-during-launch.md) is known only by being read.
+
+A job must now [declare its start](declaring-a-watched-start.md), which changed what `--start-from` overrules.

@@ -19,3 +19,5 @@ So is one whose watcher stood still from the directory's making until the death.
 
 A set that is opened again for writing after the next was begun also waits, if it has not been saved: its close looks the same. If it has been, the events come too late, since the checkpoint is committed.
 Only making every set wait would help, and by just one interval. Such a program breaks the manual's rule, and needs `--done`.
+
+**Since then,** every set without `--done` or a check of its contents [waits for two later ones](../committing-a-set-late.md), and nothing follows the order of opens and closes. The script has the same trigger.

@@ -19,3 +19,5 @@ Closed by [the one rule](../one-rule-for-watched-sets.md) (`fixed-pointer-has-a-
 Closed by [the one rule](../one-rule-for-watched-sets.md) (`leftover-slot-state-with-label-wins`): `{slot}` is refused. With steps, a trial's set is the user's input: the first launch takes it and says so, and no crash changes that.
 
 Closed by [the one rule](../one-rule-for-watched-sets.md) (`numbered-settings-taken-for-state`): `{slot}` is refused, and with steps in the names, files go together by their label.
+
+**Since then,** a job must [declare its start](../declaring-a-watched-start.md). With `--start-from none` it is refused while the trial's set is there, which the script now expects.

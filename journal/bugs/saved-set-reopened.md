@@ -20,3 +20,5 @@ Both came from judging by the offset. A C stream now says itself whether it has 
 
 **Rehearsals.** `test/rehearse/mistakes_test.go` checks that a rehearsal exposes the rounded record, the `ofstream` and the Python copy.
 In one run, a rehearsal also refused a program that changes its first saved set, since the unbroken run goes on to the next. A loop that reads what `kedge run` prints was not rehearsed.
+
+**Since then,** every set without `--done` or a check of its contents [waits for two later ones](../committing-a-set-late.md), and nothing follows the order of opens and closes. The script has the same trigger.

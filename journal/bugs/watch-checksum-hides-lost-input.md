@@ -27,3 +27,5 @@ The relaunch still starts cold, since only its first whole set shows what a whol
 **What remains.** An input that a script copies in once, against the manual, is still missed if no read of it is heard, or if the job cannot go back to it and the cold launch has lower labels or reads its own sets. A sound job looks just the same.
 
 A cold launch with lower labels [is now refused](watch-copied-input-lost-with-output.md). The rest is [an open bug of its own](watch-checksum-and-output-hide-lost-input.md).
+
+**Since then,** a job must [declare its start](../declaring-a-watched-start.md), and Kedge no longer guesses from reads. The script now checks that the job is refused without the flag, and that a rehearsal exposes a false one.

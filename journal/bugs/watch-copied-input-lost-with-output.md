@@ -13,3 +13,5 @@ Script: `test/privileged/watch/watch-copied-input-lost-with-output.sh`. A model 
 **Cost.** A job with an output whose first label varies, and which reads each set only much later, is refused if it crashes before its first save. `--start-from none` goes on.
 
 **Elsewhere.** [A model that also reads its own sets](watch-checksum-and-output-hide-lost-input.md) is still missed.
+
+**Since then,** a job must [declare its start](../declaring-a-watched-start.md), and Kedge no longer guesses from reads. The script now checks that the job is refused without the flag, and that a rehearsal exposes a false one.

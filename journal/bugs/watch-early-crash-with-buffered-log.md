@@ -19,3 +19,5 @@ Script: `test/privileged/watch/watch-early-crash-with-buffered-log.sh`.
 **Test.** The script, which failed before the fix.
 
 **Cost.** Such a job is again not told of [an input that its script copied in once](watch-checksum-hides-lost-input.md).
+
+**Since then,** a job must [declare its start](../declaring-a-watched-start.md). Kedge no longer guesses from reads, and takes nothing back from `kedge-aside-*`.

@@ -19,3 +19,5 @@ Script: `test/privileged/watch/watch-halted-trial-becomes-input.sh`.
 **Test.** The script, which failed before the fix.
 
 **Cost.** A job that has gone back, and is stopped before its first save, is refused until its input is named.
+
+**Since then,** a job must [declare its start](../declaring-a-watched-start.md). Kedge no longer guesses from reads, and takes nothing back from `kedge-aside-*`.

@@ -7,3 +7,5 @@ Script: `test/privileged/watch/watch-input-during-launch.sh`. A model found it i
 **Cause,** by the finder's reading. internal/launch/watched/first.go:89, `takeBack`.
 
 **Fix.** The script's copy looks just like a model's first set, which `early-stop-refused` needs to be moved aside with no question. But input is read. So a launch that saves nothing records the first new set that it read, and a later one that goes on without making that set is refused before it saves. A script that brings its input each time is not affected. If a node dies with the launch, its word is missing.
+
+**Since then,** a job must [declare its start](../declaring-a-watched-start.md), and Kedge no longer guesses from reads. The script now checks that the job is refused without the flag, and that a rehearsal exposes a false one.

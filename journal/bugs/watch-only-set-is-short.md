@@ -24,3 +24,5 @@ Script: `test/privileged/watch/watch-only-set-is-short.sh`. A model found it in 
 **What remains.** A disk that has room again by the end leaves no trace. Nor does the limit of a process that Kedge neither started nor saw at a listing. Such a run has the files and the status of a right one, so only `--check` tells them apart. A resumed job that writes a whole set is ended for its size.
 
 That is [an open bug of its own](watch-only-set-disk-recovers.md).
+
+**Since then,** a job with no starting set must [give a `--check`](../declaring-a-watched-start.md), and Kedge no longer looks for limits or full disks. The script gives the size.

@@ -11,3 +11,5 @@ A job with no input writes its sets by the clock, so the labels differ between l
 `catchUp` in internal/launch/watched/overlaps.go takes any process's read of a new set for the reading of an input, even though the launch wrote that set. `checkRemade` in start.go then refuses.
 
 **Fix.** From outside, a script that copies its input in and reads it is the same as a model that takes a checksum. But the model does so in every launch. So a launch that has read its own first set too is not refused. A script that both [brings its input](watch-input-during-launch.md) once and takes checksums is then missed, as in 0.5.0. A look at the first set from outside the job, on its node, still counts as a read.
+
+**Since then,** a job must [declare its start](../declaring-a-watched-start.md). Kedge no longer guesses from reads, and takes nothing back from `kedge-aside-*`.

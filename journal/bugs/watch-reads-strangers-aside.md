@@ -13,3 +13,5 @@ Script: `test/privileged/watch/watch-reads-strangers-aside.sh`. A model found it
 **Cost.** One look-up for each such directory.
 
 **Elsewhere.** A watched output's spare is used only if it has the checkpoint's sum.
+
+**Since then,** a job must [declare its start](../declaring-a-watched-start.md). Kedge no longer guesses from reads, and takes nothing back from `kedge-aside-*`.

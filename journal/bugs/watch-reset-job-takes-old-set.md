@@ -19,3 +19,5 @@ Script: `test/privileged/watch/watch-reset-job-takes-old-set.sh`.
 **Test.** The script, which failed before the fix.
 
 **Cost.** One more write to the store, for a job that had a doubt.
+
+**Since then,** a job must [declare its start](../declaring-a-watched-start.md). Kedge no longer guesses from reads, and takes nothing back from `kedge-aside-*`.

@@ -6,7 +6,7 @@ Script: `test/privileged/watch/watch-torn-set-in-others-directory.sh`. A model [
 
 **Cause.** inotify tells a node only of its own changes, so its watcher never joins that directory, and does not hear that the sets overlapped.
 
-**Still open.** These were weighed.
+**Why it stayed open in 0.6.0.** These were weighed.
 
 | Way | Why not |
 |---|---|
@@ -17,3 +17,5 @@ Script: `test/privileged/watch/watch-torn-set-in-others-directory.sh`. A model [
 `--done` prevents it.
 
 **Built, and undone.** The first way was built for one node: a set whose directory the node had not heard being made waited for two later ones. The script then passed. But a right program on the same two views, which wrote eight sets and kept the last two, ended with nothing durable. Without the change it had the steps 6 and 7.
+
+**Fix.** The set is still copied when the next is begun, and only [its commit waits](../committing-a-set-late.md) for one more. So a program that keeps two sets goes on saving, and inotify is no longer asked.

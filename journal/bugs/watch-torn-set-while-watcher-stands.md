@@ -7,3 +7,5 @@ Script: `test/privileged/watch/watch-torn-set-while-watcher-stands.sh`. A model 
 **Cause,** by the finder's reading. internal/launch/watched/overlaps.go:32: a new directory is joined only when the watcher hears of it.
 
 **Fix.** If a directory is over 0.3 s old when the watcher joins it, and the next set has begun too, its set waits for one more. Every new directory is joined a little late, so doubting all would hold up each set of a fast program. Sets that come faster than that are not covered.
+
+**Since then,** every set without `--done` or a check of its contents [waits for two later ones](../committing-a-set-late.md), and nothing follows the order of opens and closes. The script has the same trigger.

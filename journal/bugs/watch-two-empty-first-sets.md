@@ -13,3 +13,5 @@ Script: `test/privileged/watch/watch-two-empty-first-sets.sh`. A model that test
 **Cost.** If the disk is full as a whole first set is inspected, the job's first save comes one set later. A job that has no such set ends with 70, and needs `--check`.
 
 **Elsewhere.** A fixed name's first version was refused already. Once the job has a checkpoint or a starting set, the sizes decide.
+
+**Since then,** a job with no starting set must [give a `--check`](../declaring-a-watched-start.md), and Kedge no longer looks for limits or full disks. The script gives the size.

@@ -7,3 +7,5 @@ Script: `test/privileged/watch/watch-two-short-first-sets.sh`. A model found it 
 **Cause,** by the finder's reading. watched/whole.go:107.
 
 **Fix.** A file that ends exactly at the limit on the size of files of one of the program's processes is a stump. That is a fact, but it covers only this cause. [A full disk](watch-two-empty-first-sets.md) is noticed too. Two first sets that something else cuts alike are [still believed](watch-only-set-is-short.md).
+
+**Since then,** a job with no starting set must [give a `--check`](../declaring-a-watched-start.md), and Kedge no longer looks for limits or full disks. The script gives the size.
