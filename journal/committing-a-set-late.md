@@ -11,7 +11,7 @@ A program may make a set at its full size, and still fill it when it begins the 
 |---|---|
 | Hear more, as by having each node list the shared directory | Thousands of nodes would poll one directory, and could still come late. |
 | Wait for two later sets, and then copy | It was built for 0.6.0. A program that keeps two sets had deleted each one by then, and saved nothing. |
-| Copy after one later set, and commit after two | Chosen. A dead rank begins no set. It replaces the 237 lines that followed inotify with about 80. |
+| Copy after one later set, and commit after two | Chosen. A dead rank begins no set. It replaces the 237 lines that followed inotify with 91. |
 
 `--done`, a rename to the fixed name and an exit with 0 say outright that a set is finished, so those commit at once.
 

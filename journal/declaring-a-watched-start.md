@@ -47,7 +47,7 @@ That kill comes last, so that other mistakes keep their more exact messages. A j
 
 ## The recipes
 
-LAMMPS's check looks for its closing text. That is [not enough by itself](bugs/lammps-stump-has-trailer.md), but LAMMPS fails after a lost write, and the recipe passes that on, so such a set is never finished.
+LAMMPS's check looks for its closing text. That is not enough by itself, as `lammps-stump-has-trailer.sh` shows, but LAMMPS fails after a lost write, and the recipe passes that on, so such a set is never finished.
 A size would have to be found anew for each system. MITgcm has no closing text, so its recipe asks for the size.
 
 ## Cost
