@@ -36,11 +36,11 @@ func (r *record) withoutPointers(m matcher) error {
 }
 
 // settleDoubt refuses a doubted set for as long as its pin stands.
-func (s *Session) settleDoubt(ctx context.Context, d doubt) error {
+func settleDoubt(ctx context.Context, store string, d doubt) error {
 	if d.Why == "" {
 		return nil
 	}
-	leader, err := operator.Dial(ctx, s.Store)
+	leader, err := operator.Dial(ctx, store)
 	if err != nil {
 		return err
 	}

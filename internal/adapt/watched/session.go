@@ -131,7 +131,7 @@ func (s *Session) askByLinks(ctx context.Context, orderFor func(node int) order)
 	for i := range orders {
 		orders[i] = orderFor(i)
 	}
-	go s.send(orders)
+	go sendOrders(s.Nodes, orders)
 	answers := make([]report, len(s.Nodes))
 	for waiting := len(answers); waiting > 0; {
 		select {
@@ -148,10 +148,10 @@ func (s *Session) askByLinks(ctx context.Context, orderFor func(node int) order)
 	return answers, nil
 }
 
-// send can block on a frozen node. If a write fails, that link's reports end too.
-func (s *Session) send(orders []order) {
+// sendOrders can block on a frozen node. If a write fails, that link's reports end too.
+func sendOrders(nodes []Node, orders []order) {
 	alike, told := !slices.ContainsFunc(orders, func(o order) bool { return !reflect.DeepEqual(o, orders[0]) }), map[*Link]bool{}
-	for i, node := range s.Nodes {
+	for i, node := range nodes {
 		if !alike {
 			_ = node.Link.orders.send(node.Name, orders[i])
 		} else if !told[node.Link] {
@@ -204,7 +204,7 @@ func (s *Session) Leave(told <-chan struct{}) {
 
 // part returns nil unless every node has obeyed. Once hurry is closed, they have only until partWait has passed.
 func (s *Session) part(v verb, hurry <-chan struct{}) (answers []report) {
-	go s.send(slices.Repeat([]order{{Verb: v}}, len(s.Nodes)))
+	go sendOrders(s.Nodes, slices.Repeat([]order{{Verb: v}}, len(s.Nodes)))
 	var hurried <-chan struct{}
 	soon, late := time.After(partWait), time.After(noteWait)
 	for len(answers) < len(s.Nodes) {
@@ -256,14 +256,14 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 		return nil, err
 	}
 	saved := cmp.Or(fetched[0].Saved, &record{Step: -1})
-	if err := s.settleDoubt(ctx, saved.Model.Doubt); err != nil {
+	if err := settleDoubt(ctx, s.Store, saved.Model.Doubt); err != nil {
 		return nil, err
 	}
 	s.step, s.began, s.lasted = saved.Step, max(saved.Step, 0), saved.Step-saved.Began
 	step, label, floor := s.began, saved.Label, s.naming.key(saved.Label)
 	if saved.Step >= 0 {
 		err = s.resume(ctx, fetched)
-	} else if label, floor, err = s.start(ctx, fetched); s.naming == byStep {
+	} else if label, floor, err = (starter{s}).start(ctx, fetched); s.naming == byStep {
 		step, _ = strconv.ParseInt(label, 10, 64) // 0 for none
 	}
 	if err == nil && s.naming == byRename { // before any node would take this read for the program's

@@ -28,39 +28,43 @@ func errStart(format string, args ...any) error {
 	return errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s", fmt.Sprintf(format, args...))
 }
 
+// starter finds the start of a Session's job that has no checkpoint.
+type starter struct{ s *Session }
+
 // takeStock returns a restart file that the user has brought since the last run, on any node. It changes none of the program's files.
-func (s *Session) takeStock(ctx context.Context) (brought string, err error) {
-	reports, err := s.ask(ctx, func(int) order { return order{Verb: takeStock, Shared: s.shared} })
+func (st starter) takeStock(ctx context.Context) (brought string, err error) {
+	reports, err := st.s.ask(ctx, func(int) order { return order{Verb: takeStock, Shared: st.s.shared} })
 	for _, r := range reports {
 		brought = cmp.Or(brought, r.Brought)
 	}
 	if err == nil && brought != "" {
-		err = recordInput(ctx, s.Files, nil)
+		err = recordInput(ctx, st.s.Files, nil)
 	}
 	return brought, err
 }
 
 // start returns the starting set's label, and the key that the program's own sets must be later than.
-func (s *Session) start(ctx context.Context, fetched []report) (label, floor string, err error) {
-	brought, err := s.takeStock(ctx)
+func (st starter) start(ctx context.Context, fetched []report) (label, floor string, err error) {
+	brought, err := st.takeStock(ctx)
 	if err == nil {
-		err = s.checkDeclared(ctx)
+		err = st.checkDeclared(ctx)
 	}
 	if err != nil {
 		return "", "", err
 	}
-	if err = s.putBack(ctx, fetched, brought); err == nil {
-		return s.findStart(ctx)
+	if err = st.s.putBack(ctx, fetched, brought); err == nil {
+		return st.findStart(ctx)
 	} else if errcode.CodeOf(err) == errcode.Unsafe {
 		// A start note has asked the user, and the record must not overrule the answer.
-		err = errors.Join(err, recordInput(ctx, s.Files, nil))
+		err = errors.Join(err, recordInput(ctx, st.s.Files, nil))
 	}
 	return "", "", err
 }
 
 // checkDeclared names the flags that the job lacks, before any of its files is changed.
-func (s *Session) checkDeclared(ctx context.Context) error {
-	sets, err := s.inputs(ctx)
+func (st starter) checkDeclared(ctx context.Context) error {
+	s := st.s
+	sets, err := st.inputs(ctx)
 	if err != nil {
 		return err
 	} else if s.StartFrom == noInput && s.Checker == "" {
@@ -69,8 +73,8 @@ func (s *Session) checkDeclared(ctx context.Context) error {
 		return nil
 	}
 	before, err := recordedInput(ctx, s.Files, s.Patterns)
-	highest, _ := s.highest(sets)
-	likely, which := s.labelOf(highest), "the newest set that is there"
+	highest, _ := st.highest(sets)
+	likely, which := st.labelOf(highest), "the newest set that is there"
 	if before != nil { // a later set may be the job's own, and torn
 		likely, which = before.Label, "the set that it began with"
 	}
@@ -80,26 +84,27 @@ func (s *Session) checkDeclared(ctx context.Context) error {
 	} else if likely != "" {
 		return errStart(must+"add --start-from %s to go on from %s, or name another", likely, which)
 	}
-	return errStart(must+"bring a set and name it with --start-from, or to start without one, add --start-from %s%s", noInput, s.lackingCheck())
+	return errStart(must+"bring a set and name it with --start-from, or to start without one, add --start-from %s%s", noInput, st.lackingCheck())
 }
 
-func (s *Session) lackingCheck() string {
-	if s.Checker != "" {
+func (st starter) lackingCheck() string {
+	if st.s.Checker != "" {
 		return ""
 	}
 	return " " + checkAdvice
 }
 
-func (s *Session) findStart(ctx context.Context) (label, floor string, err error) {
+func (st starter) findStart(ctx context.Context) (label, floor string, err error) {
+	s := st.s
 	before, err := recordedInput(ctx, s.Files, s.Patterns)
 	if err != nil {
 		return "", "", err
 	}
-	sets, err := s.inputs(ctx)
+	sets, err := st.inputs(ctx)
 	if err != nil {
 		return "", "", err
 	}
-	newest, _ := s.highest(sets)
+	newest, _ := st.highest(sets)
 	relaunch := before != nil && before.Launcher == s.Turn.Launcher
 	if later := slices.IndexFunc(sets, func(c set) bool {
 		isLaterSet := c.key > s.naming.key(s.StartFrom) && s.lacks(c) == ""
@@ -107,22 +112,22 @@ func (s *Session) findStart(ctx context.Context) (label, floor string, err error
 	}); later >= 0 {
 		sets = sets[:later]
 	}
-	start, lower := s.highest(sets)
-	now := input{Restart: sorted(s.Restart), Label: s.labelOf(start), Floor: start.label, Launcher: s.Turn.Launcher}
+	start, lower := st.highest(sets)
+	now := input{Restart: sorted(s.Restart), Label: st.labelOf(start), Floor: start.label, Launcher: s.Turn.Launcher}
 	for _, count := range start.files {
 		now.Files += count
 	}
 	// Only sets that the job itself may have written are moved aside for a start from nothing.
 	inTheWay := before == nil || s.naming == byRename
 	switch again := before != nil && before.Label == now.Label; {
-	case s.StartFrom == noInput && inTheWay && s.labelOf(newest) != "":
+	case s.StartFrom == noInput && inTheWay && st.labelOf(newest) != "":
 		err = errStart("is to start from nothing, but the set %s is there; give --start-from %[1]s to go on from it, or move the sets away", newest.label)
 	case s.StartFrom != noInput && (now.Label == "" || s.naming.key(now.Label) != s.naming.key(s.StartFrom)):
 		err = errStart("there is no whole set %s; bring it before the run, or correct --start-from", s.StartFrom)
 	case again && (before.Floor != now.Floor || before.Files > now.Files):
 		err = errStart("it began with %s, and now finds %s; put its restart files back as they were, or use a new store", before, now)
 	case now.Label != "":
-		err = s.takeInput(ctx, start, lower, again)
+		err = st.takeInput(ctx, start, lower, again)
 	}
 	if err == nil && s.naming != byRename {
 		// With no set to go by, an output's records are cut only if the job itself may have written them.
@@ -131,7 +136,7 @@ func (s *Session) findStart(ctx context.Context) (label, floor string, err error
 		_, err = s.ask(ctx, func(int) order { return o })
 	}
 	if err == nil && start.label != "" {
-		s.Say("the job has no checkpoint, so it takes the restart files " + s.titleOf(start) + " for its input")
+		s.Say("the job has no checkpoint, so it takes the restart files " + st.titleOf(start) + " for its input")
 	}
 	if err == nil && !reflect.DeepEqual(before, &now) {
 		err = recordInput(ctx, s.Files, &now)
@@ -140,7 +145,8 @@ func (s *Session) findStart(ctx context.Context) (label, floor string, err error
 }
 
 // inputs returns the labels that are there, oldest first. A fixed name counts as its own label.
-func (s *Session) inputs(ctx context.Context) ([]set, error) {
+func (st starter) inputs(ctx context.Context) ([]set, error) {
+	s := st.s
 	if s.naming != byRename {
 		return s.look(ctx)
 	}
@@ -152,27 +158,27 @@ func (s *Session) inputs(ctx context.Context) ([]set, error) {
 }
 
 // labelOf returns what --start-from would call some files, or "" if they are no set.
-func (s *Session) labelOf(c set) string {
-	if s.lacks(c) != "" {
+func (st starter) labelOf(c set) string {
+	if st.s.lacks(c) != "" {
 		return ""
 	}
 	return c.label
 }
 
-func (s *Session) titleOf(c set) string {
-	if s.naming == byRename {
+func (st starter) titleOf(c set) string {
+	if st.s.naming == byRename {
 		return "named " + c.label
 	}
 	return "with the label " + c.label
 }
 
 // highest returns the last set, and the one before it. With no set among them, it returns an initial state, if there is one.
-func (s *Session) highest(sets []set) (start, lower set) {
+func (st starter) highest(sets []set) (start, lower set) {
 	var initial set
 	for _, c := range sets {
-		if s.lacks(c) == "" {
+		if st.s.lacks(c) == "" {
 			start, lower = c, start
-		} else if s.isInitial(c) {
+		} else if st.isInitial(c) {
 			initial = c
 		}
 	}
@@ -183,16 +189,17 @@ func (s *Session) highest(sets []set) (start, lower set) {
 }
 
 // isInitial reports whether files that are no set may be an input of another layout, as OpenFOAM's directory 0 is. Those stay.
-func (s *Session) isInitial(c set) bool {
-	onlyMarkers, lacksPattern := c.partsOf(s.watches) == len(c.files), false
-	for i := range s.watches {
+func (st starter) isInitial(c set) bool {
+	onlyMarkers, lacksPattern := c.partsOf(st.s.watches) == len(c.files), false
+	for i := range st.s.watches {
 		lacksPattern = lacksPattern || c.partsOf(i) == 0
 	}
-	return !onlyMarkers && (lacksPattern || c.key == s.naming.key("0"))
+	return !onlyMarkers && (lacksPattern || c.key == st.s.naming.key("0"))
 }
 
 // takeInput makes the starting set the yardstick. The first time, it refuses one that looks torn.
-func (s *Session) takeInput(ctx context.Context, start, lower set, again bool) (err error) {
+func (st starter) takeInput(ctx context.Context, start, lower set, again bool) (err error) {
+	s := st.s
 	var earlier shape
 	if !again && lower.key != "" {
 		if earlier, err = s.weigh(ctx, lower.key); err != nil {
