@@ -17,7 +17,7 @@ Such a job is refused before its launch unless it gives `--start-from`. With `no
 That deleted the tracking of reads, the retrieval from `kedge-aside-*`, the probes for room, the reading of limits, and the rule that a first set waits for a second to vouch for it.
 
 The refusal cannot come at the command line, since only a restore tells whether the job has a checkpoint. It comes before any file is moved or cut.
-It suggests the label in `.kedge-input` if there is one, because the highest set may be the job's own stump.
+It suggests the label in `.kedge-input` if there is one, because the highest set may be the job's own stump. `old-job-declares-its-start.sh` tries that on a job which 0.6.0 began.
 
 **The size is that of the whole set.** A size for each file would not notice a missing rank, and would not serve a set with a data file and a header.
 Once there is a checkpoint of that size, each file is compared too. A size that differs from the starting set's overrules it, which serves an input of another layout.
