@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,12 +38,12 @@ func init() {
 	var location string
 	cmd := &cobra.Command{
 		Use:   "plan",
-		Short: "Simulate a whole run: runtime lost, the best interval, and what it needs",
+		Short: "Simulate a whole run: runtime lost, the finishing date, and the best interval and spares",
 		Long: `Simulate a whole run with Kedge's own placement, drain and retention code. The
 defaults describe 2,048 nodes with 40 GB each for 76 days. kedge doctor prints this
 command with your own nodes' rates. No cluster is needed.`,
 		Example: `  kedge plan
-  kedge plan --nodes 512 --state 96GB --store-rate 20GB/s --allocation-time 12h --compression 2 --json`,
+  kedge plan --nodes 512 --state 96GB --store-rate 20GB/s --allocation-time 12h --queue 33h --compression 2 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c.KeepDurable, c.KeepTerms = rule.Last, rule.Terms
@@ -51,22 +53,27 @@ command with your own nodes' rates. No cluster is needed.`,
 				}
 			}
 			if cmd.Flags().Changed("slowdown") {
-				c.Node = nil
+				c.Node, c.Cores = nil, node.Cores
 			}
 			if !cmd.Flags().Changed("pause") {
 				c.Pause = c.CopyTime()
 			}
-			if !cmd.Flags().Changed("relaunch") && location != "" {
+			timedWhole := cmd.Flags().Changed("relaunch")
+			if !timedWhole && location != "" {
 				timed, err := lastStartUp(cmd.Context(), location)
 				if err != nil {
 					return fmt.Errorf("read the job's relaunch time: %w; or give it with --relaunch", err)
 				}
-				c.Relaunch = cmp.Or(timed, c.Relaunch)
+				c.Relaunch, timedWhole = cmp.Or(timed, c.Relaunch), timed > 0
+			}
+			if timedWhole && !cmd.Flags().Changed("set-up") {
+				c.SetUp = 0
 			}
 			report, err := plan.Make(cmd.Context(), c)
 			if err != nil {
 				return err
-			} else if asJSON {
+			}
+			if report.Submit(time.Now()); asJSON {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 			}
 			return report.WriteText(cmd.OutOrStdout())
@@ -81,6 +88,17 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.DurationVar(&c.Interval, "interval", c.Interval, "work between checkpoints")
 	flags.DurationVar(&c.Allocation, "allocation-time", 0, "the length of an allocation (default: the run fits in one)")
 	flags.Var(&c.Change, "change", "how the job gets to its next allocation: through the store, or as with kedge run --chain or --same-nodes")
+	flags.DurationVar(&c.Queue, "queue", 0, "the wait for each allocation")
+	flags.DurationVar(&c.Overhead, "allocation-overhead", c.Overhead, "the time in each that goes to starting and ending the agents")
+	flags.Func("spares", "the `number` of nodes held to replace dead ones (default best)", func(text string) error {
+		count, err := strconv.ParseUint(text, 10, 31)
+		if c.Spares = int(count); text == "best" {
+			c.Spares = plan.BestSpares
+		} else if err != nil {
+			return errors.New("give a whole number, or best")
+		}
+		return nil
+	})
 	flags.DurationVar(&c.Pause, "pause", 0, "the slowest rank's pause (default one copy at --memory-rate)")
 	flags.DurationVar(&c.Slowdown, "slowdown", 0, "what a checkpoint adds to the steps after it (default worked out from the cores and rates)")
 	flags.IntVar(&node.Cores, "cores", node.Cores, "the cores of a node that could have a rank")
@@ -92,7 +110,10 @@ command with your own nodes' rates. No cluster is needed.`,
 	for _, r := range coreRates {
 		flags.Var((*units.Rate)(r.rate), r.name, fmt.Sprintf("%s (default %v a core)", r.help, units.Rate(r.aCore)))
 	}
-	flags.DurationVar(&c.Relaunch, "relaunch", c.Relaunch, "from a fault until the new ranks call kedge_restore; the job's own, if --store has it")
+	flags.DurationVar(&c.Notice, "notice", c.Notice, "from a fault until the next launch")
+	flags.DurationVar(&c.Relaunch, "relaunch", c.Relaunch, "from a launch until the ranks call kedge_restore, less --set-up; the job's own, if --store has it")
+	flags.DurationVar(&c.SetUp, "set-up", c.SetUp, "the model's own, at each launch; none by default if --relaunch or --store gives the whole time")
+	flags.DurationVar(&c.NodeWait, "node-wait", c.NodeWait, "how long a job with no spare left waits before it gives up its allocation")
 	flags.StringVar(&location, "store", "", "the store of a job that kedge run has resumed (default $KEDGE_STORE)")
 	flags.DurationVar(&c.RestoreWait, "restore-wait", c.RestoreWait, "how long a restore waits for dead nodes before it takes an older checkpoint")
 	flags.Var((*units.Rate)(&c.NetworkRate), "network-rate", "from one agent to another, with TLS")
@@ -103,6 +124,10 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.Var((*units.Size)(&c.Memory), "memory", "what a diskless agent may use, which decides how it saves (default enough)")
 	flags.DurationVar(&c.NodeFailure, "node-failure", c.NodeFailure, "mean time between node failures in the whole machine; 0 for never")
 	flags.DurationVar(&c.RackFailure, "rack-failure", c.RackFailure, "mean time between losses of a whole rack; 0 for never")
+	flags.DurationVar(&c.Outage, "outage", c.Outage, "mean time between losses of --outage-racks at once; 0 for never")
+	flags.IntVar(&c.OutageRacks, "outage-racks", c.OutageRacks, "the neighbouring racks that such an outage takes")
+	flags.DurationVar(&c.MachineOutage, "machine-outage", c.MachineOutage, "mean time between losses of every node; 0 for never")
+	flags.DurationVar(&c.Repair, "repair", c.Repair, "how long a lost node stays away")
 	flags.IntVar(&c.Keep, "keep", c.Keep, "saved checkpoints to keep")
 	flags.Var(&rule, "keep-durable", retention.Usage)
 	flags.DurationVar(&c.Step, "step", 0, "the time of one step, if --keep-durable counts steps")
@@ -110,7 +135,6 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.IntVar(&c.Runs, "runs", c.Runs, "runs to average, each with its own failures")
 	flags.Uint64Var(&c.Seed, "seed", c.Seed, "decides the failures")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
-	cmd.MarkFlagsMutuallyExclusive("slowdown", "agent-core")
 	root.AddCommand(cmd)
 }
 

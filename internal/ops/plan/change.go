@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/sizing"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // Change is how a job gets from one allocation to the next. It is the value of a flag.
@@ -39,57 +41,76 @@ func (c Config) skipsStore() bool {
 }
 
 // stopAfter is the seconds from an allocation's start until its job takes its last checkpoint.
+// `kedge run` allows half as much again for the last drain, and for its margin.
 func (c Config) stopAfter() float64 {
-	last := c.Allocation.Seconds() - c.saveTime()
+	last := c.Allocation.Seconds() - c.Overhead.Seconds() - c.saveTime()
+	lead := 1.5 * (c.durableAfter() + min(waits.MaxMargin, c.Allocation/10).Seconds())
 	switch c.Change {
 	case SameNodes:
 		return last
 	case HandOver: // a chain asks for its successor a tenth of the allocation before it would have to drain
-		return last - c.durableAfter() - c.Allocation.Seconds()/10
+		return last - lead - c.Allocation.Seconds()/10
 	default:
-		return last - c.durableAfter()
+		return last - lead
 	}
 }
 
 // resumeTime is the seconds from a launch until the ranks have their state, which is read ahead while they start.
 func (c Config) resumeTime(read float64) float64 {
-	return max(c.Relaunch.Seconds(), read) + float64(c.State)/float64(c.MemoryRate)
+	return max(c.Relaunch.Seconds()+c.SetUp.Seconds(), read) + float64(c.State)/float64(c.MemoryRate)
 }
 
-// allocate starts an allocation.
+// allocate starts an allocation, whose nodes are all well.
 func (r *run) allocate(start float64) {
-	if r.stopAt = never; r.Allocation > 0 {
+	r.allocations++
+	if r.stopAt, r.spares = never, nil; r.Allocation > 0 {
 		r.stopAt = start + r.stopAfter()
 	}
 }
 
-// changeAllocation takes a last checkpoint, and resumes from it. The wait in the queue is not counted, nor are failures meanwhile.
+// stand passes time in which the job does not work, and in which no failure is counted and no background work ends.
+func (r *run) stand(seconds float64, blame *float64) {
+	r.block(seconds, blame)
+	r.advance(r.blocked)
+	r.failsAt, r.drainedAt, r.repairedAt = r.failsAt+seconds, max(r.drainedAt, r.now), r.now
+}
+
+// changeAllocation takes a last checkpoint, and resumes from it.
 func (r *run) changeAllocation() {
 	began := r.now
-	stand := func(seconds float64) {
-		r.block(seconds, &r.allocation)
-		r.advance(r.blocked)
-	}
 	r.attempt, r.sinceCall = &checkpoint{work: r.work, taken: r.now}, r.work
 	r.save()
-	stand(r.saveTime())
-	read := r.fetchTime()
-	if r.Change == SameNodes {
-		read = r.copyBytes() / float64(r.DiskRate)
-	} else if !r.skipsStore() {
-		r.startDrain(r.cat.Find(r.cat.LastId))
-		stand(r.durableAfter())
+	r.stand(r.saveTime(), &r.allocation)
+	switch {
+	case !r.skipsStore():
+		r.goThroughStore(r.cat.Find(r.cat.LastId))
+	case r.Change == SameNodes:
+		r.requeue(r.copyBytes() / float64(r.DiskRate))
+	default: // the successor has queued and started its agents meanwhile, and the old nodes stay until every kept copy has moved
+		r.allocate(r.now)
+		r.stand(r.resumeTime(r.fetchTime()), &r.allocation)
+		r.overlap += r.Overhead.Seconds() + max(r.now-began, r.saveTime()+float64((r.Keep+1)*r.Copies)*r.fetchTime())
+	}
+}
+
+// goThroughStore drains a checkpoint, if there is one, and resumes on other nodes.
+func (r *run) goThroughStore(last *pb.Checkpoint) {
+	if last != nil && !last.Durable() {
+		r.startDrain(last)
+		r.stand(r.durableAfter(), &r.allocation)
 		r.finishDrain()
-		for _, k := range r.known {
-			k.freed, k.staged = true, false
-		}
-		read = r.drainTime()
 	}
+	for _, k := range r.known {
+		k.freed, k.staged = true, false
+	}
+	r.tend()
+	r.requeue(r.drainTime())
+}
+
+// requeue waits in the queue, where the job holds no nodes and no time is simulated, and resumes after a read.
+func (r *run) requeue(read float64) {
+	r.queued++
+	r.stand(r.Overhead.Seconds(), &r.allocation)
 	r.allocate(r.now)
-	stand(r.resumeTime(read))
-	if r.Change == HandOver { // the old nodes also stay until every copy of what is kept has moved
-		r.overlap += max(r.now-began, r.saveTime()+float64((r.Keep+1)*r.Copies)*r.fetchTime())
-	}
-	r.drainedAt = max(r.drainedAt, r.now)
-	r.nodeFailsAt, r.rackFailsAt, r.repairedAt = r.nodeFailsAt+r.now-began, r.rackFailsAt+r.now-began, r.now
+	r.stand(r.resumeTime(read), &r.allocation)
 }

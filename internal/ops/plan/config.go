@@ -24,11 +24,17 @@ type Config struct {
 	Interval        time.Duration
 	Allocation      time.Duration // 0: the run fits in one
 	Change          Change
+	Queue           time.Duration // before each allocation
+	Overhead        time.Duration // of each allocation, in which its agents start and end
+	Spares          int           // or BestSpares
 
 	Pause, Slowdown time.Duration // of one checkpoint
 	Node            *Node         // if set, the slowdown is worked out from it instead
-	AgentCore       AgentCore     // only with Node
-	Relaunch        time.Duration // from a fault until the ranks could restore
+	AgentCore       AgentCore
+	Cores           int           // of a node, if there is no Node
+	Notice          time.Duration // from a fault until the next launch
+	Relaunch, SetUp time.Duration // from a launch until the ranks run; and from then until they restore
+	NodeWait        time.Duration // for a node to return, when no spare is left
 	RestoreWait     time.Duration // for dead nodes to return, before a restore takes an older checkpoint
 
 	MemoryRate, NetworkRate, DiskRate, StoreRate int64
@@ -37,6 +43,9 @@ type Config struct {
 	Memory                                       int64 // a diskless agent's; 0: enough
 
 	NodeFailure, RackFailure time.Duration // mean time between them in the whole machine; 0: never
+	Outage, MachineOutage    time.Duration // the same for losses of OutageRacks at once, and of every node
+	OutageRacks              int
+	Repair                   time.Duration // until a lost node is a spare again
 	Keep, KeepDurable        int
 	KeepTerms                []retention.Term // the rest of --keep-durable
 	Step                     time.Duration    // of work; only a term of steps needs it
@@ -57,14 +66,16 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--idle-percent must be 0 to 100")
 	case !(c.slowest() >= 1 && c.slowest() <= 100):
 		return errcode.New(errcode.Invalid, "--slowest must be 1 to 100")
-	case c.coreShare() == 1:
+	case c.AgentCore == FreeCore && c.cores() < 2:
 		return errcode.New(errcode.Invalid, "--agent-core free needs --cores 2 or more")
-	case min(c.Work, c.Interval) <= 0 || min(c.Allocation, c.Pause, c.Slowdown, c.Relaunch, c.RestoreWait, c.NodeFailure, c.RackFailure) < 0:
+	case c.Spares < BestSpares || c.Spares > c.Nodes || c.Outage > 0 && c.OutageRacks < 1:
+		return errcode.New(errcode.Invalid, "--spares must be from 0 to --nodes, or best, and --outage-racks positive")
+	case min(c.Work, c.Interval) <= 0 || slices.Min(append(c.meanTimes(), c.waits()...)) < 0:
 		return errcode.New(errcode.Invalid, "--work and --interval must be positive, and no time can be negative")
 	case c.Work.Seconds()/c.Interval.Seconds() > maxEvents:
 		return errcode.New(errcode.Invalid, "that is over %.0f checkpoints; shorten --work, which hardly changes the shares", maxEvents)
-	case slices.ContainsFunc([]time.Duration{c.NodeFailure, c.RackFailure}, func(mean time.Duration) bool { return mean > 0 && c.Work/mean > maxEvents }):
-		return errcode.New(errcode.Invalid, "that is over %.0f failures; check --node-failure and --rack-failure, or shorten --work", maxEvents)
+	case slices.ContainsFunc(c.meanTimes(), func(mean time.Duration) bool { return mean > 0 && c.Work/mean > maxEvents }):
+		return errcode.New(errcode.Invalid, "that is over %.0f failures; check the times between failures and outages, or shorten --work", maxEvents)
 	case min(c.Keep, c.KeepDurable, c.Runs) < 1 || c.Runs > 1000 || c.Copies < 2 || c.Copies > 3:
 		return errcode.New(errcode.Invalid, "--keep and --keep-durable must be positive, --runs 1 to 1000, and --copies 2 or 3")
 	case c.Step < 0 || c.Step == 0 && slices.ContainsFunc(c.KeepTerms, func(t retention.Term) bool { return t.Steps != 0 }):
@@ -77,10 +88,19 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--memory cannot hold one snapshot; give %v or more", units.Size(c.job().Least(sizing.ThroughStore)))
 	case c.Allocation > 0 && c.skipsStore() && c.stopAfter() < c.resumeTime(c.fetchTime())+c.Interval.Seconds():
 		return errcode.New(errcode.Invalid, "an allocation of %v leaves no time to work between a relaunch and its end", c.Allocation)
-	case c.Allocation > 0 && !c.skipsStore() && c.Allocation.Seconds() < c.drainTime()+c.durableAfter()+c.saveTime()+c.Relaunch.Seconds()+c.Interval.Seconds():
+	case c.Allocation > 0 && !c.skipsStore() && c.stopAfter() < c.resumeTime(c.drainTime())+c.Interval.Seconds():
 		return errcode.New(errcode.Invalid, "an allocation of %v leaves no time to work between a cold read and a last drain of %.0f s each", c.Allocation, c.drainTime())
 	}
 	return nil
+}
+
+// meanTimes are between the failures of each kind.
+func (c Config) meanTimes() []time.Duration {
+	return []time.Duration{c.NodeFailure, c.RackFailure, c.Outage, c.MachineOutage}
+}
+
+func (c Config) waits() []time.Duration {
+	return []time.Duration{c.Allocation, c.Queue, c.Overhead, c.Pause, c.Slowdown, c.Notice, c.Relaunch, c.SetUp, c.NodeWait, c.RestoreWait, c.Repair}
 }
 
 // job is one node's part, as far as its room goes.
@@ -144,14 +164,4 @@ func (c Config) durableAfter() float64 {
 		return 0
 	}
 	return c.drainTime()
-}
-
-// failureRate is the failures in a second.
-func (c Config) failureRate() (rate float64) {
-	for _, mean := range []time.Duration{c.NodeFailure, c.RackFailure} {
-		if mean > 0 {
-			rate += 1 / mean.Seconds()
-		}
-	}
-	return rate
 }

@@ -40,10 +40,17 @@ func (c Config) hasCore() bool {
 
 // coreShare is the share of the job's cores that it gives up.
 func (c Config) coreShare() float64 {
-	if c.Node == nil || c.AgentCore != FreeCore {
+	if c.AgentCore != FreeCore {
 		return 0
 	}
-	return 1 / float64(c.Node.Cores)
+	return 1 / float64(c.cores())
+}
+
+func (c Config) cores() int {
+	if c.Node == nil {
+		return c.Cores
+	}
+	return c.Node.Cores
 }
 
 // Prices is the part of runtime lost that depends on where the agents work, in percent: the cost of the

@@ -7,6 +7,8 @@ func Defaults(cores int) Config {
 	all := func(aCore int64) int64 { return aCore * int64(cores) }
 	c := Config{
 		Nodes: 2048, RackSize: 32, State: 40e9, Work: 76 * 24 * time.Hour, Interval: 5 * time.Minute,
+		Spares: BestSpares, Overhead: 15 * time.Second, Notice: 10 * time.Second, SetUp: 4 * time.Minute, NodeWait: 10 * time.Minute,
+		Outage: 200 * 24 * time.Hour, MachineOutage: 200 * 24 * time.Hour, OutageRacks: 16, Repair: 24 * time.Hour,
 		Relaunch: time.Minute, RestoreWait: 30 * time.Second, AgentCore: CheaperCore, Change: Drain,
 		MemoryRate: all(1.5e9), NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9, Compression: 1,
 		NodeFailure: 3 * time.Hour, RackFailure: 30 * 24 * time.Hour, Keep: 2, KeepDurable: 2, Copies: 2, Runs: 8, Seed: 1,

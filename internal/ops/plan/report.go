@@ -3,8 +3,6 @@ package plan
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"io"
 	"math"
 	"runtime"
 	"time"
@@ -12,10 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/sizing"
-	"halyard.example/kedge/internal/base/units"
 )
 
-// Lost is runtime lost, in percent of the real time.
+// Lost is runtime lost, in percent of the node-hours that the job holds.
 type Lost struct {
 	Total       float64 `json:"total"`
 	Core        float64 `json:"free_core"`
@@ -24,6 +21,10 @@ type Lost struct {
 	Redone      float64 `json:"work_redone"`
 	Resuming    float64 `json:"resuming"`
 	Allocations float64 `json:"allocation_changes"`
+	Spares      float64 `json:"spares"`
+	Overlap     float64 `json:"overlap"`
+	// Wall is no part of Total. It is in percent of the wall time, with the queue.
+	Wall float64 `json:"wall_time"`
 }
 
 // Report holds means over the simulated runs, and the worst of them for what is needed.
@@ -33,6 +34,16 @@ type Report struct {
 	BestLost      Lost    `json:"runtime_lost_percent_at_best"`
 	Cost          Cost    `json:"checkpoint_cost_s"`
 	RelaunchS     float64 `json:"relaunch_s"`
+	SetUpS        float64 `json:"set_up_s"`
+
+	Spares      int       `json:"spares"`
+	BestSpares  int       `json:"best_spares"` // BestLost has them, as well as the best interval
+	NodeHours   float64   `json:"node_hours"`
+	WallS       float64   `json:"wall_s"`
+	Finishes    time.Time `json:"finishes,omitzero"` // see Submit
+	Allocations float64   `json:"allocations"`
+	Starved     float64   `json:"allocations_out_of_spares"`
+	Outages     float64   `json:"outages"`
 
 	// OverlapNodeHours are spent while the job has two allocations at once, and OverlapPercent compares them with the rest.
 	OverlapNodeHours float64 `json:"overlap_node_hours"`
@@ -63,7 +74,7 @@ type Report struct {
 // enoughCheckpoints bounds a run at the best interval, which may be seconds. A shorter run loses the same shares.
 const enoughCheckpoints = 50_000
 
-// Make simulates the run at its own interval, and at the best.
+// Make simulates the run as it is given, and with the best interval and spares.
 func Make(ctx context.Context, c Config) (*Report, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
@@ -74,7 +85,10 @@ func Make(ctx context.Context, c Config) (*Report, error) {
 	if err := c.validate(); err != nil { // a save from one core takes longer
 		return nil, err
 	}
-	l := newLayout(c)
+	l, spares := newLayout(c), c.bestSpares()
+	if c.Spares == BestSpares {
+		c.Spares = spares
+	}
 	report, err := average(ctx, c, l)
 	if err != nil {
 		return nil, err
@@ -82,16 +96,26 @@ func Make(ctx context.Context, c Config) (*Report, error) {
 	if c.Node != nil {
 		report.AgentCore, report.Prices = c.AgentCore, new(c.Prices())
 	}
-	report.BestIntervalS, report.BestLost = c.Interval.Seconds(), report.Lost
+	report.BestIntervalS, report.BestSpares, report.BestLost = c.Interval.Seconds(), spares, report.Lost
+	otherSpares := c.Spares != spares
+	c.Spares = spares
 	if c.Interval = c.bestInterval(); c.Work/c.Interval > enoughCheckpoints {
 		c.Work = min(c.Work, max(enoughCheckpoints*c.Interval, 10*c.Allocation))
 	}
 	if c.validate() == nil {
-		if r, err := average(ctx, c, l); err == nil && r.Lost.Total < report.Lost.Total {
+		if r, err := average(ctx, c, l); err == nil && (otherSpares || r.Lost.Total < report.Lost.Total) {
 			report.BestIntervalS, report.BestLost = c.Interval.Seconds(), r.Lost
 		}
 	}
 	return report, ctx.Err()
+}
+
+// Submit dates the end of a run that is submitted at some time.
+func (r *Report) Submit(at time.Time) {
+	const longest = 100 * 365 * 24 * time.Hour
+	if r.WallS < longest.Seconds() {
+		r.Finishes = at.Add(time.Duration(r.WallS) * time.Second).Truncate(time.Minute)
+	}
 }
 
 // bestInterval tries every interval, in steps of 2%, on the two losses that depend on it: the checkpoints' cost, and
@@ -129,24 +153,31 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 		return total / float64(c.Runs)
 	}
 	length := sum(func(t tally) float64 { return t.real })
-	share := func(field func(tally) float64) float64 { return 100 * sum(field) / length }
+	overlap := sum(func(t tally) float64 { return t.overlap })
+	held := (length + overlap) * float64(c.Nodes+c.Spares)
+	wall := length + c.Queue.Seconds()*sum(func(t tally) float64 { return t.queued })
+	onWorkingNodes := func(seconds float64) float64 { return 100 * seconds * float64(c.Nodes) / held }
+	share := func(field func(tally) float64) float64 { return onWorkingNodes(sum(field)) }
+	work := onWorkingNodes(c.Work.Seconds())
 	cost := share(func(t tally) float64 { return t.pause })
 	paused := cost * c.Pause.Seconds() / max(c.cost().total(), 1e-9)
 	r := &Report{
 		Lost: Lost{
-			Total: 100 * (1 - (1-c.coreShare())*c.Work.Seconds()/length), Core: 100 * c.coreShare() * c.Work.Seconds() / length,
+			Total: 100 - (1-c.coreShare())*work, Core: c.coreShare() * work, Wall: 100 * (1 - c.Work.Seconds()/wall),
+			Spares: 100 * length * float64(c.Spares) / held, Overlap: 100 * overlap / (length + overlap),
 			Pauses: paused, Slowdown: cost - paused,
 			Redone: share(func(t tally) float64 { return t.redone }), Resuming: share(func(t tally) float64 { return t.resume }),
 			Allocations: share(func(t tally) float64 { return t.allocation }),
 		},
-		Cost: c.cost(), RelaunchS: c.Relaunch.Seconds(),
+		Cost: c.cost(), RelaunchS: c.Relaunch.Seconds(), SetUpS: c.SetUp.Seconds(),
+		Spares: c.Spares, NodeHours: held / time.Hour.Seconds(), WallS: wall, Outages: sum(func(t tally) float64 { return t.outages }),
+		Allocations: sum(func(t tally) float64 { return t.allocations }), Starved: sum(func(t tally) float64 { return t.starved }),
 		Saved: sum(func(t tally) float64 { return t.saved }), Skipped: sum(func(t tally) float64 { return t.skipped }),
 		Durable: sum(func(t tally) float64 { return t.durable }), Failures: sum(func(t tally) float64 { return t.failures }),
 		Fallbacks:    sum(func(t tally) float64 { return t.fallbacks }),
 		StagingBytes: c.State, TimeToSavedS: c.saveTime(), DrainS: c.drainTime(), DurableLagMeanS: sum(func(t tally) float64 { return t.lagArea }) / length,
 	}
-	overlap := sum(func(t tally) float64 { return t.overlap })
-	r.OverlapNodeHours, r.OverlapPercent = overlap*float64(c.Nodes)/time.Hour.Seconds(), 100*overlap/length
+	r.OverlapNodeHours, r.OverlapPercent = overlap*float64(c.Nodes+c.Spares)/time.Hour.Seconds(), 100*overlap/length
 	var local, stored int
 	for _, t := range tallies {
 		r.DurableLagMaxS, local, stored = max(r.DurableLagMaxS, t.lagMax), max(local, t.localMax), max(stored, t.storeMax)
@@ -170,44 +201,4 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 		r.DiskBytesPerDay = int64(c.copyBytes() * float64(busiest) * r.Saved / length * (24 * time.Hour).Seconds())
 	}
 	return r, nil
-}
-
-// WriteText prints the report for people.
-func (r *Report) WriteText(w io.Writer) error {
-	seconds := func(s float64) time.Duration {
-		return time.Duration(s * float64(time.Second)).Round(time.Duration(min(1e9, math.Pow(10, math.Floor(math.Log10(s*1e9+1e3))-2))))
-	}
-	row := func(name string, now, best float64) string {
-		return fmt.Sprintf("%-22s %7.2f%% %9.2f%%\n", name, now, best)
-	}
-	a, b, k := r.Lost, r.BestLost, r.Cost
-	slower := fmt.Sprintf("%v compressing, %v copying, %v for the disk, %v for the drain, %v for idle agents",
-		seconds(k.Pack), seconds(k.Copy), seconds(k.Disk), seconds(k.Drain), seconds(k.Idle))
-	agents := fmt.Sprintf("Agents          %s\nTo compare      %v\n", map[AgentCore]string{
-		NoCore: "on the ranks' cores", FreeCore: "on a core that the job leaves free", SpareCore: "on a spare core",
-	}[r.AgentCore], r.Prices)
-	if r.Prices == nil {
-		slower, agents = fmt.Sprint(seconds(k.Given), " of slowdown"), ""
-	} else if k.Copy == 0 {
-		slower = fmt.Sprint(seconds(k.Pack), " compressing")
-	}
-	overlap := ""
-	if r.OverlapNodeHours > 0 {
-		overlap = fmt.Sprintf("Overlap         %.0f node-hours in two allocations at once, which adds %.2f%% to the job's\n", r.OverlapNodeHours, r.OverlapPercent)
-	}
-	_, err := fmt.Fprint(w, fmt.Sprintf("%-22s %8s %10s\n", "", "as given", "best"),
-		row("Runtime lost", a.Total, b.Total), row("  the free core", a.Core, b.Core), row("  pauses", a.Pauses, b.Pauses), row("  slowdown", a.Slowdown, b.Slowdown),
-		row("  work redone", a.Redone, b.Redone), row("  resuming", a.Resuming, b.Resuming), row("  changing allocation", a.Allocations, b.Allocations),
-		"\n", agents, overlap, fmt.Sprintf(`Best interval   %v
-One checkpoint  %v of pause, %s
-Checkpoints     %.0f saved, %.0f skipped, %.0f durable; each saved in %v and drained in %v
-Failures        %.0f, of which %.1f also cost the newest saved checkpoint; a relaunch takes %v
-Durable lag     %v on average, %v at most
-Each node       %v of agent memory, %v of disk, %v written a day
-With files      %v more memory, in /dev/shm, unless KEDGE_STAGING is on a disk
-The store       %v
-`, seconds(r.BestIntervalS), seconds(k.Pause), slower, r.Saved, r.Skipped, r.Durable, seconds(r.TimeToSavedS), seconds(r.DrainS), r.Failures, r.Fallbacks, seconds(r.RelaunchS),
-			seconds(r.DurableLagMeanS), seconds(r.DurableLagMaxS), units.Size(r.MemoryBytes), units.Size(r.DiskBytes), units.Size(r.DiskBytesPerDay),
-			units.Size(r.StagingBytes), units.Size(r.StoreBytes)))
-	return err
 }

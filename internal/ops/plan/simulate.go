@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -64,6 +63,7 @@ func (r *run) absent(k *checkpoint) int {
 type tally struct {
 	real, pause, redone, resume, allocation      float64
 	saved, skipped, durable, failures, fallbacks float64
+	allocations, queued, starved, outages        float64 // queued counts the allocations that the job waited for
 	lagArea, lagMax, overlap                     float64
 	localMax, storeMax                           int
 }
@@ -87,7 +87,9 @@ type run struct {
 	safe        *checkpoint // the last one saved or restored
 	durableTime float64     // when the newest durable checkpoint was taken
 
-	savedAt, drainedAt, repairedAt, nodeFailsAt, rackFailsAt, stopAt float64
+	spares pool
+
+	savedAt, drainedAt, repairedAt, failsAt, stopAt float64
 }
 
 func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, error) {
@@ -99,12 +101,12 @@ func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, erro
 	r.limits = catalog.Limits{Saved: c.Keep, Durable: retention.Rule{Last: c.KeepDurable, Terms: c.KeepTerms}}
 	r.cat.Apply(catalog.Keeping(c.Keep, r.limits.Durable))
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: &pb.Run{}}}})
-	r.nodeFailsAt, r.rackFailsAt = r.draw(c.NodeFailure.Seconds()), r.draw(c.RackFailure.Seconds())
+	r.failsAt, r.queued = c.drawGap(r.random), 1
 	r.allocate(0)
 	for total := c.Work.Seconds(); ; {
 		start := max(r.now, r.blocked)
 		doneAt, callAt := start+total-r.work, start+r.sinceCall+c.Interval.Seconds()-r.work
-		next := min(doneAt, callAt, r.savedAt, r.drainedAt, r.repairedAt, r.nodeFailsAt, r.rackFailsAt, max(r.stopAt, start))
+		next := min(doneAt, callAt, r.savedAt, r.drainedAt, r.repairedAt, r.failsAt, max(r.stopAt, start))
 		r.advance(next)
 		switch next {
 		case doneAt:
@@ -116,12 +118,9 @@ func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, erro
 			r.finishDrain()
 		case r.repairedAt:
 			r.repair()
-		case r.nodeFailsAt:
-			r.nodeFailsAt = r.draw(c.NodeFailure.Seconds())
-			r.fail(r.random.IntN(c.Nodes), 1)
-		case r.rackFailsAt:
-			r.rackFailsAt = r.draw(c.RackFailure.Seconds())
-			r.fail(r.random.IntN(c.Nodes)/c.RackSize*c.RackSize, c.RackSize)
+		case r.failsAt:
+			r.failsAt = r.now + c.drawGap(r.random)
+			r.fail(c.drawVictims(r.random))
 		case callAt:
 			r.call()
 		default:
@@ -133,13 +132,6 @@ func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, erro
 			return r.tally, err
 		}
 	}
-}
-
-func (r *run) draw(mean float64) float64 {
-	if mean == 0 {
-		return never
-	}
-	return r.now + r.random.ExpFloat64()*mean
 }
 
 func (r *run) advance(to float64) {
@@ -224,61 +216,4 @@ func (r *run) finishDrain() {
 	r.durableTime = max(r.durableTime, r.known[r.cat.Drain.Id].taken) // an owed checkpoint drains out of order
 	r.durable++
 	r.tend()
-}
-
-// fail takes count nodes and their disks, and resumes on spares.
-func (r *run) fail(first, count int) {
-	r.failures++
-	r.attempt, r.savedAt = nil, never
-	if r.now >= r.blocked && r.absent(r.safe) > 0 {
-		r.safe.staged = true
-		clear(r.safe.missing)
-	}
-	for id, k := range r.known {
-		if !k.freed || k.staged {
-			r.destroy(k, k.staged || r.cat.Find(id).SingleCopy(), first, min(first+count, r.Nodes))
-		}
-	}
-	chosen, passed := r.cat.Choose(r.whole)
-	from, fetch := &checkpoint{}, r.fetchTime()
-	if chosen != nil {
-		from = r.known[chosen.Record.Id]
-		r.cat.Apply(&pb.Entry{Op: &pb.Entry_Choose{Choose: &pb.Choice{Id: chosen.Record.Id, Restored: true}}})
-	}
-	wait := r.resumeTime(r.storeTime(r.absent(from)))
-	if len(passed) > 0 {
-		wait += r.RestoreWait.Seconds()
-	}
-	if from.work < r.safe.work {
-		r.fallbacks++
-	}
-	r.safe = from
-	r.redone += r.work - from.work
-	r.work, r.sinceCall = from.work, from.work
-	r.block(wait, &r.resume)
-	r.repairedAt = r.blocked + 2*float64(r.Keep)*fetch
-	r.tend()
-}
-
-func (r *run) destroy(k *checkpoint, single bool, first, end int) {
-	if k.emptied == nil {
-		k.emptied, k.missing = map[int]bool{}, map[int]bool{}
-	}
-	for node := first; node < end; node++ {
-		if k.emptied[node] = true; single {
-			k.missing[node] = true
-		}
-		for _, bundle := range r.held[node] {
-			if !slices.ContainsFunc(r.holders[bundle], func(holder int) bool { return !k.emptied[holder] }) {
-				k.missing[bundle] = true
-			}
-		}
-	}
-}
-
-func (r *run) repair() {
-	r.repairedAt = never
-	for _, k := range r.known {
-		clear(k.emptied)
-	}
 }
