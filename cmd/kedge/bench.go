@@ -17,6 +17,7 @@ import (
 func init() {
 	cmd := &cobra.Command{Use: "bench", Short: "Measure what Kedge costs a job, and how it scales"}
 	cmd.AddCommand(benchJobCommand(), benchReplayCommand(), benchControlCommand(), benchScaleCommand(), benchStoreCommand())
+	cmd.AddCommand(benchCampaignCommand(), benchCampaignTrialCommand())
 	root.AddCommand(cmd)
 }
 

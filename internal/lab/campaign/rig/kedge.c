@@ -1,0 +1,29 @@
+/* Kedge's C interface, as far as every release has it. */
+#include <kedge_mpi.h>
+
+#include "model.h"
+
+static kedge_t *kedge;
+
+static void check(int code) { require(code >= 0, kedge_error(kedge)); }
+
+void backend_open(void) {
+  check(kedge_open_mpi(&kedge, "campaign", MPI_COMM_WORLD));
+  check(kedge_protect(kedge, "words", words, word_count * sizeof *words));
+  check(kedge_protect(kedge, "progress", &progress, sizeof progress));
+}
+
+void backend_restore(void) {
+  int code;
+  while ((code = kedge_restore(kedge, NULL)) == KEDGE_ELOST) {} /* the next try takes another checkpoint */
+  check(code);
+}
+
+unsigned backend_advise(void) {
+  unsigned advice;
+  check(kedge_advise(kedge, &advice));
+  return (advice & KEDGE_CHECKPOINT_NOW ? CHECKPOINT : 0) | (advice & KEDGE_STOP_NOW ? STOP : 0);
+}
+
+void backend_checkpoint(bool last) { check(kedge_checkpoint(kedge, progress.step, last ? KEDGE_REQUIRED : 0)); }
+void backend_close(void) { check(kedge_close(kedge)); }

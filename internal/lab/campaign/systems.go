@@ -1,0 +1,146 @@
+package campaign
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kballard/go-shellquote"
+
+	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/launch/supervisor"
+)
+
+// system is a way to run the job.
+type system interface {
+	// prepare builds the model, and makes its place in the store.
+	prepare(ctx context.Context) error
+	// run is the job's script. It returns an error if the job has failed, and does not ask for another allocation.
+	run(ctx context.Context, j *job) error
+}
+
+// spec is a system as the user writes it: KIND[:PREFIX].
+type spec struct{ kind, prefix string }
+
+// headers has the kinds, each with the header that shows where its library is installed.
+var headers = map[string]string{"kedge": "kedge_mpi.h", "files": "", "scr": "scr.h", "scr+xor": "scr.h"}
+
+func parseSpec(text string) (s spec, err error) {
+	s.kind, s.prefix, _ = strings.Cut(text, ":")
+	header, known := headers[s.kind]
+	if !known {
+		return s, invalid("%q is no system; they are kedge, kedge:PREFIX, files, scr:PREFIX and scr+xor:PREFIX", text)
+	} else if header == "" {
+		return s, nil
+	}
+	if s.kind == "kedge" && s.prefix == "" {
+		self, err := os.Executable()
+		if err != nil {
+			return s, err
+		}
+		s.prefix = filepath.Dir(filepath.Dir(self))
+	}
+	if _, err := os.Stat(filepath.Join(s.prefix, "include", header)); err != nil {
+		return s, invalid("%v; say where it is installed, as in %s:/opt/prefix", err, s.kind)
+	}
+	s.prefix, err = vfs.Abs(s.prefix)
+	return s, err
+}
+
+func (t *trial) systemOf(s spec) system {
+	switch s.kind {
+	case "kedge":
+		return kedge{t, s.prefix}
+	case "files":
+		return files{t}
+	case "scr+xor":
+		return scr{t, s.prefix, "XOR"}
+	}
+	return scr{t, s.prefix, "PARTNER"}
+}
+
+// mpirun is the command that every system launches.
+func (t *trial) mpirun(backend string, j *job, options ...string) []string {
+	return slices.Concat([]string{"mpirun", "-n", fmt.Sprint(t.Nodes)}, options, []string{t.path("bin", backend+"-model")}, j.model)
+}
+
+func (t *trial) runLogged(cmd *exec.Cmd) error {
+	cmd.Stdout, cmd.Stderr = t.log, t.log
+	return cmd.Run()
+}
+
+// unbroken has no library, and is not relaunched.
+type unbroken struct{ *trial }
+
+func (u unbroken) prepare(ctx context.Context) error { return u.buildModel(ctx, "none", "", "") }
+
+func (u unbroken) run(ctx context.Context, j *job) error {
+	return u.runLogged(j.command(ctx, u.mpirun("none", j, "--host", strings.Join(names(j.nodes[:j.working]), ","))...))
+}
+
+// kedge is one `kedge run` for each allocation, with the flags that every release has.
+type kedge struct {
+	*trial
+	prefix string
+}
+
+func (k kedge) program() string { return filepath.Join(k.prefix, "bin", "kedge") }
+
+func (k kedge) prepare(ctx context.Context) error {
+	made := os.Mkdir(k.store(), 0o700)
+	if exec.CommandContext(ctx, k.program(), "init", "--help").Run() == nil { // the first release has no such command
+		made = complete(exec.CommandContext(ctx, k.program(), "init", k.store()))
+	}
+	return errors.Join(made, k.buildModel(ctx, "kedge", k.prefix, ":libkedge.a"))
+}
+
+func (k kedge) run(ctx context.Context, j *job) error {
+	var topology strings.Builder
+	for _, n := range j.nodes {
+		fmt.Fprintf(&topology, "%s row%d/rack%d\n", n.name, n.row(), n.rack)
+	}
+	if err := os.WriteFile(k.path("racks"), []byte(topology.String()), 0o600); err != nil {
+		return err
+	}
+	agent := []string{"--topology", k.path("racks"), "--socket", k.path("memory", "socket"), "--interval", k.interval().String()}
+	if k.schedule.Diskless {
+		agent = append(agent, "--diskless")
+	} else {
+		agent = append(agent, "--dir", k.path("local", "kedge"))
+	}
+	args := []string{
+		k.program(), "run", "--store", k.store(), "--hosts", strings.Join(names(j.nodes), ","), "--shell", "campaign-ssh",
+		"--spares", fmt.Sprint(len(j.nodes) - j.working), "--deadline", time.Until(j.deadline).Round(time.Millisecond).String(),
+		"--agent", shellquote.Join(agent...), "--agent-log", k.recordPath("agents.log"),
+	}
+	if k.schedule.has(TooMany) { // the default would outlast the allocation
+		args = append(args, "--node-wait", k.site.NodeWait.String())
+	}
+	cmd := j.command(ctx, slices.Concat(args, k.RunArgs, []string{"--"}, k.mpirun("kedge", j))...)
+	cmd.Env = append(cmd.Env, "KEDGE_SNAPSHOT=copy") // few sites allow copy-on-write
+	cmd.Stdout, cmd.Stderr = k.log, k.log
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	defer context.AfterFunc(j.warned, func() { _ = cmd.Process.Signal(syscall.SIGTERM) })()
+	if err := cmd.Wait(); cmd.ProcessState.ExitCode() != int(supervisor.Stopped) {
+		return err
+	}
+	return nil
+}
+
+// ownFigures returns what `kedge status` says of the job's runtime, if this release says anything.
+func (k kedge) ownFigures(ctx context.Context) json.RawMessage {
+	out, _ := exec.CommandContext(ctx, k.program(), "status", "--store", k.store(), "--json").Output() // it fails, as no agent runs
+	var status struct{ Runtime json.RawMessage }
+	_ = json.Unmarshal(out, &status)
+	return status.Runtime
+}
