@@ -14,11 +14,13 @@ import (
 
 const asidePrefix = "kedge-aside-"
 
+func asideName() string { return asidePrefix + time.Now().Format("20060102-150405.000000") }
+
 // moveAside puts the paths in each fixed directory under a new one there, where they keep their relative names.
 // A link on the way may lead to another file system, so what lies behind it stays behind it.
 // The new directory gets its name last. A later launch gives it that name at once, so a watcher that thaws can move nothing more.
 func (w *watcher) moveAside(stale map[string][]string) (notes []string, err error) {
-	aside, made := asidePrefix+time.Now().Format("20060102-150405.000000"), map[string]bool{}
+	aside, made := asideName(), map[string]bool{}
 	filling := aside + scratchPrefix + string(w.Owner) + "filling"
 	for _, path := range slices.Concat(slices.Collect(maps.Values(stale))...) {
 		dir, _ := w.matcher.linkAbove(path, false)

@@ -128,7 +128,7 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 }
 
 func (w *watcher) findCuts(key string) (r report, err error) {
-	if r.Notes, err = w.trials.judgeRestored(); err != nil {
+	if err = w.trials.judge(); err != nil {
 		return r, err
 	}
 	paths, err := w.ownOutputs()

@@ -1,11 +1,16 @@
 package watched
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/operator"
@@ -63,6 +68,28 @@ func settleDoubt(ctx context.Context, store string, d doubt) error {
 		}
 	}
 	return nil
+}
+
+// adoptOldSpares moves what release 0.6.0 kept of an output to its directory of spares. That is one copy from a restore,
+// and, if the program has moved the output, an empty sign and the copies whose names begin with the sign's.
+func adoptOldSpares(output, dir string) (err error) {
+	base := filepath.Base(dir)
+	old := []string{besideSpares(dir, fmt.Sprintf(".kedge-spare-%08x-%.50s", uint32(xxh3.HashString(base)), base))}
+	if sign := filepath.Join(filepath.Dir(output), fmt.Sprintf(".kedge-moved-%016x", xxh3.HashString(filepath.Base(output)))); exists(sign) {
+		err = walk(filepath.Dir(output), func(path string, _ fs.DirEntry) bool {
+			if strings.HasPrefix(path, sign+".") {
+				old = append(old, path)
+			}
+			return false
+		})
+		old = append(old, sign) // last, since it leads to the others
+	}
+	for _, path := range where(old, exists) {
+		if err = cmp.Or(err, checkOwn(path), makeSparesDir(dir)); err == nil {
+			err = os.Rename(path, filepath.Join(dir, filepath.Base(path)))
+		}
+	}
+	return err
 }
 
 // inTheWay returns what stands where the files of an earlier set, which were saved beside the last, are to be put back.

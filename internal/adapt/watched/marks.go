@@ -67,19 +67,34 @@ func (m mark) describes(path string) bool {
 	return err == nil && now.Bytes == m.Bytes && (now.Sum == m.Sum || m.Sum == 0)
 }
 
-// ownOutputs returns the sizes of the outputs in this node's care.
+// outputDirs returns the directories of the outputs in this node's care.
+func (w *watcher) outputDirs() (dirs []string) {
+	for _, o := range w.matcher.output {
+		dirs = append(dirs, o.dir)
+	}
+	return where(sorted(dirs), w.cares)
+}
+
+// listOutputs returns the outputs in this node's care.
+func (w *watcher) listOutputs() (paths []string, err error) {
+	for _, dir := range w.outputDirs() {
+		err = cmp.Or(err, walk(dir, func(path string, e fs.DirEntry) bool {
+			if !e.IsDir() && w.matcher.isOutput(path) {
+				paths = append(paths, path)
+			}
+			return false
+		}))
+	}
+	return paths, err
+}
+
+// ownOutputs returns their sizes.
 func (w *watcher) ownOutputs() (sizes map[string]int64, err error) {
+	paths, err := w.listOutputs()
 	sizes = map[string]int64{}
-	for _, p := range w.matcher.output {
-		if w.cares(p.dir) {
-			err = cmp.Or(err, walk(p.dir, func(path string, e fs.DirEntry) bool {
-				if !e.IsDir() && w.matcher.isOutput(path) {
-					refresh(path)
-					sizes[path] = stampOf(path).Bytes
-				}
-				return false
-			}))
-		}
+	for _, path := range paths {
+		refresh(path)
+		sizes[path] = stampOf(path).Bytes
 	}
 	return sizes, err
 }
@@ -97,6 +112,18 @@ func (w *watcher) syncOutputs() error {
 		}
 	}
 	return err
+}
+
+// markAndKeep settles the marks that the set is saved with, and has their rows in spares.
+func (w *watcher) markAndKeep(key string, lengths map[string]int64) (against string, err error) {
+	if against, err = w.markOutputs(lengths); against != "" || err != nil {
+		return against, err
+	} else if err := w.rotations.look(); err != nil {
+		return "", err
+	} else if unkept := w.spares.cover(key, w.marks); unkept != nil {
+		against = unkept.Error() // there may be room for a later set
+	}
+	return against, nil
 }
 
 // markOutputs also refuses a file whose earlier bytes have changed since the last set.

@@ -210,24 +210,6 @@ func (w *watcher) takeCare(shared []string) {
 	w.lister = &lister{matcher: w.matcher, node: w.Rank, own: where(w.matcher.dirs(), w.cares)}
 }
 
-func (w *watcher) restoreOutputs(all marks, key string, covered func(path string) bool) (notes []string, err error) {
-	if w.LostNodes {
-		w.rhythms.note(w, all)
-	}
-	if w.trials = (trials{node: w}); w.saved != nil {
-		notes, err = w.trials.mendOutputs(all, key)
-	}
-	if err = cmp.Or(err, w.markOthers(all, key, covered)); err != nil {
-		return notes, err
-	}
-	cut, err := w.rewind(all)
-	if notes = append(notes, cut...); err != nil {
-		return notes, err
-	}
-	missing, err := w.trials.keepSpares()
-	return append(notes, missing...), err
-}
-
 // survey visits the sets' files in dir and the directories that lead to them, and clears what an earlier launch of this job left.
 func (w *watcher) survey(dir string, visit func(path string, n name, isDir bool) (enter bool)) (err error) {
 	return cmp.Or(walk(dir, func(path string, e fs.DirEntry) bool {

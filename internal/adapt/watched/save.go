@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -128,19 +127,8 @@ func (w *watcher) discard() {
 
 func (w *watcher) commit(o order) (report, error) {
 	defer w.discard()
-	marked, err := w.rotations.mark(w.matcher.naming.key(o.Label))
-	if err != nil {
-		return report{}, err
-	}
-	for path, m := range marked {
-		if real, _ := filepath.EvalSymlinks(path); m.Bytes > 0 && m.describes(path) {
-			if err := copyRows(w, real, spareOf(real), m.Bytes); err != nil { // a real one would add only the new rows
-				return report{}, err
-			}
-		}
-	}
 	saved := record{Version: recordVersion, Patterns: savedPatterns{w.Restart, w.OutputFiles()}, Step: o.Step, Label: o.Label,
-		Slices: w.staged.slices, Dirs: w.staged.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: marked, Superseded: o.Superseded}
+		Slices: w.staged.slices, Dirs: w.staged.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: w.spares.marks, Superseded: o.Superseded}
 	saved.Model.Read = o.Read
 	text, err := json.Marshal(saved)
 	if err == nil {

@@ -191,10 +191,6 @@ func (s *Session) hear(a arrival) error {
 // The end of its launcher does not show that: ranks outlive one that is killed, or cut off from them.
 func (s *Session) Leave(told <-chan struct{}) {
 	if s.deafen(); s.step >= 0 { // a job that has saved has no notes
-		if atOnce := make(chan struct{}); len(s.output) > 0 {
-			close(atOnce)
-			s.part(keepMoved, atOnce)
-		}
 		return
 	}
 	if s.part(census, told) != nil {

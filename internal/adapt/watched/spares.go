@@ -1,18 +1,17 @@
 package watched
 
 import (
-	"bytes"
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -20,213 +19,217 @@ import (
 	"halyard.example/kedge/internal/base/vfs"
 )
 
-// A program that resumes may empty an output as it opens it, or go on with another record than the restore cut first.
-// So each restored output is on trial until the launch's first save, and its saved rows have a spare copy meanwhile.
+// A program may empty, rename or pack an output at any moment, and does so again once it has resumed. So the rows that
+// a set counts are in a spare before the set is saved, and a restore puts them back from there.
+//
+// The spares of NAME lie in .kedge-spares-UID/NAME. There are several while a new file takes over from one that the
+// checkpoint counts. That directory outlasts them, and shows that an output whose rows are gone must not begin anew.
 
-// trials has the outputs in one node's care that are still on trial.
-type trials struct {
-	node     *watcher
-	restored map[string]restoredOutput
+// spares has those that one node has made in this launch. It changes no others, so it can do no harm if it thaws.
+type spares struct {
+	of       map[string][]*spare // by output, oldest first
+	marks    marks               // of the set that is about to be saved
+	needless bool                // the program has exited with 0
 }
 
-// restoredOutput is such an output.
-type restoredOutput struct {
-	mark
-	real    string   // the file, with no links
-	first   string   // the label of the first record that was cut
-	further []string // the keys of those after it
-	bare    bool     // its saved bytes have no record, so it may have been made after the set, and be made again
-	held    *os.File // so that no new file gets its inode's number
+// spare is a copy of an output's first bytes.
+type spare struct {
+	path    string
+	holds   mark
+	until   string           // the key of the newest set that counts it
+	lengths map[string]int64 // if it was made as its output left its name: at each set that it spans, by key
+	lasting bool             // it may be the only copy of its rows, so it is put aside and not deleted
 }
 
-// spareOf returns the name of the spare copy of an output that is no link.
-func spareOf(real string) string {
-	return filepath.Join(filepath.Dir(real), fmt.Sprintf(".kedge-spare-%08x-%.50s", uint32(xxh3.HashString(filepath.Base(real))), filepath.Base(real)))
+var sparesName = fmt.Sprint(".kedge-spares-", os.Geteuid())
+
+// sparesDir lies beside the file that an output's name leads to.
+func sparesDir(output string) (string, error) {
+	real, err := vfs.Real(output)
+	return filepath.Join(filepath.Dir(real), sparesName, filepath.Base(real)), err
 }
 
-// mendOutputs puts a spare copy in the place of each output that an earlier launch has spoilt, and notes the records that are about to be cut.
-func (t *trials) mendOutputs(all marks, key string) (notes []string, err error) {
-	const remembered = 1 << 12
-	t.restored = map[string]restoredOutput{}
-	for path, m := range all {
-		if m.Bytes < 0 || !t.node.matcher.isOutput(path) {
-			continue
-		}
-		o := restoredOutput{mark: m}
-		if o.real, err = vfs.Real(path); err != nil {
-			return notes, err
-		} else if err := t.node.rotations.makeSpare(path, spareOf(o.real), m); err != nil {
-			return notes, err
-		}
-		if m.describes(spareOf(o.real)) && !m.describes(path) {
-			spoilt := where([]string{o.real}, exists)
-			moved, err := t.node.moveAside(map[string][]string{"": spoilt})
-			if err = cmp.Or(err, t.node.checkCurrent()); err != nil {
-				return notes, err
-			} else if err := os.Rename(spareOf(o.real), o.real); err != nil {
-				return notes, err
-			}
-			notes = append(append(notes, moved...), "put back the saved rows of "+path+", which an earlier launch did not keep")
-		}
-		if from, is := t.repeated(path, m.Bytes, key); is && m.describes(path) {
-			if o.mark, _, err = markOf(path, from); err != nil {
-				return notes, err
-			}
-			all[path] = o.mark
-		}
-		// The rewind reports a file that cannot be read.
-		firstRecord, _ := t.node.eachRecord(path, 0, func(string, string) bool { return false })
-		o.bare = m.Bytes > 0 && firstRecord >= m.Bytes
-		_, _ = t.node.eachRecord(path, m.Bytes, func(found, label string) bool {
-			if found > key && o.first == "" {
-				o.first = label
-			} else if found > max(key, t.node.matcher.naming.key(o.first)) && !slices.Contains(o.further[max(len(o.further)-1, 0):], found) {
-				o.further = append(o.further, found)
-			}
-			return len(o.further) < remembered
-		})
-		t.restored[path] = o
+// besideSpares takes such a directory, and returns a name beside its output.
+func besideSpares(dir, name string) string { return filepath.Join(dir, "../..", name) }
+
+// inArchive reports whether the user can make no file beside the output of such a directory.
+func inArchive(dir string) bool { return unix.Access(besideSpares(dir, "."), unix.W_OK) != nil }
+
+func removeIfEmpty(dir string) { _, _ = os.Remove(dir), os.Remove(filepath.Dir(dir)) }
+
+// add gives a new spare its path.
+func (s *spares) add(output string, c *spare) error {
+	s.of[output] = append(s.of[output], c)
+	dir, err := sparesDir(output)
+	if err == nil {
+		err = makeSparesDir(dir)
 	}
-	return notes, nil
+	if err == nil {
+		c.path = filepath.Join(dir, rand.Text())
+	}
+	return err
 }
 
-// repeated reports whether the record that ends at a mark has the set's time, and comes again straight after it. A launch has then
-// shown that it is of a later step, whose time is rounded. It returns where that record begins.
-func (t *trials) repeated(path string, end int64, key string) (from int64, is bool) {
-	const longest = 1 << 20
-	f, _, err := open(path)
-	if err != nil {
-		return 0, false
+func makeSparesDir(dir string) error {
+	if err := cmp.Or(vfs.MakeDir(filepath.Dir(dir), private), checkOwn(filepath.Dir(dir))); err != nil {
+		return err
 	}
-	defer f.Close()
-	m := t.node.matcher
-	_, err = m.output[m.outputOf(path)].scan(io.NewSectionReader(f, 0, end), max(end-longest, 0), func(offset int64, label, _ string) bool {
-		from, is = offset, m.naming == byTime && m.naming.key(label) == key
-		return true
-	})
-	if err != nil || !is {
-		return 0, false
-	}
-	both := make([]byte, 2*(end-from))
-	_, err = f.ReadAt(both, from)
-	return from, err == nil && bytes.Equal(both[:end-from], both[end-from:])
+	return vfs.MakeDir(dir, private)
 }
 
-// keepSpares follows the rewind. From then on, the launch's marks go on from the checkpoint's.
-func (t *trials) keepSpares() (notes []string, err error) {
-	t.node.marks, t.node.marked = map[string]mark{}, map[string]stamp{}
-	for _, path := range slices.Sorted(maps.Keys(t.restored)) {
-		o := t.restored[path]
-		if o.Bytes == 0 {
-			continue
-		} else if !o.describes(path) {
-			notes = append(notes, fmt.Sprintf("found the output %s moved away, so it begins anew without the %d bytes that the checkpoint counts", path, o.Bytes))
-			delete(t.restored, path)
-			continue
-		}
-		if o.held, err = os.OpenFile(o.real, unix.O_PATH, 0); err != nil {
-			return notes, err
-		}
-		t.restored[path], t.node.marks[path], t.node.marked[path] = o, o.mark, stampOf(path)
-		if unix.Access(filepath.Dir(o.real), unix.W_OK) != nil {
-			continue // it is in an archive
-		} else if err := copyRows(t.node, o.real, spareOf(o.real), o.Bytes); err != nil {
-			return notes, fmt.Errorf("keep a copy of the saved rows of %s: %w; make room for %d bytes beside it", path, err, o.Bytes)
+// checkOwn fails if another user has made a name first. A file system may give this user's files another owner.
+func checkOwn(path string) error {
+	info, err := os.Lstat(path)
+	if err != nil || vfs.Owner(info) == os.Geteuid() {
+		return err
+	}
+	if f, err := os.CreateTemp(filepath.Dir(path), scratchPrefix); err == nil {
+		own, err := f.Stat()
+		if _, _ = f.Close(), os.Remove(f.Name()); err == nil && vfs.Owner(own) == vfs.Owner(info) {
+			return nil
 		}
 	}
-	return notes, nil
+	return errcode.New(errcode.Unsafe, "%s belongs to user %d, and not to this job's; have it removed", path, vfs.Owner(info))
 }
 
-// copyRows copies the first bytes of an output, with its rights.
-func copyRows(w *watcher, output, copied string, length int64) error {
-	from, info, err := open(output)
+// fill adds to a spare until it has the marked bytes of a file, and gives it that file's rights.
+func (c *spare) fill(source string, m mark) error {
+	from, info, err := open(source)
 	if err != nil {
 		return err
 	}
 	defer from.Close()
-	holders, err := rights.Of(output, info)
+	holders, err := rights.Of(source, info)
 	if err != nil {
 		return err
 	}
-	root, err := os.OpenRoot(filepath.Dir(copied))
+	root, err := os.OpenRoot(filepath.Dir(c.path))
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	spare := filepath.Base(copied)
-	to, err := rights.Create(root, w.unfinished(spare))
+	to, err := root.OpenFile(filepath.Base(c.path), os.O_WRONLY|os.O_CREATE, rights.PrivateFile)
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyN(to, from, length)
-	if err = cmp.Or(err, rights.Grant(root, w.unfinished(spare), info.Mode(), holders), to.Sync(), to.Close(), w.checkCurrent()); err != nil {
-		return errors.Join(err, root.Remove(w.unfinished(spare)))
+	defer to.Close()
+	_, unread := from.Seek(c.holds.Bytes, io.SeekStart)
+	_, unwritten := to.Seek(c.holds.Bytes, io.SeekStart)
+	if err = cmp.Or(unread, unwritten); err == nil {
+		_, err = io.CopyN(to, from, m.Bytes-c.holds.Bytes)
 	}
-	return cmp.Or(root.Rename(w.unfinished(spare), spare), vfs.Sync(root.Name()))
+	err = cmp.Or(err, rights.Grant(root, filepath.Base(c.path), info.Mode()|rights.PrivateFile, holders), to.Sync())
+	if err == nil && c.holds.Bytes == 0 {
+		err = vfs.SyncName(c.path, root.Name())
+	}
+	if err == nil && !m.describes(c.path) {
+		err = errors.New("it changed while it was read")
+	}
+	if err != nil {
+		// The program needs the room. After a failed sync, the same bytes must be written anew.
+		return errors.Join(err, to.Truncate(c.holds.Bytes))
+	}
+	c.holds = m
+	return nil
 }
 
-// judgeRestored ends the trial of the outputs that pass it. One that has no new record yet may still be opened, so its trial goes on.
-func (t *trials) judgeRestored() (notes []string, err error) {
-	for _, path := range slices.Sorted(maps.Keys(t.restored)) {
-		o := t.restored[path]
-		if refresh(path); o.Bytes > 0 && stampOf(path) == t.node.marked[path] {
-			continue
-		} else if o.bare && !o.describes(path) {
-			delete(t.node.marks, path)
-			continue
-		} else if o.Bytes > 0 && !o.describes(path) {
-			if stampOf(path).Inode == t.node.marked[path].Inode {
-				return nil, errcode.New(errcode.Unsafe, "the program did not keep the saved rows of %s when it resumed, and the next launch puts them back; "+
-					"have it append to that file, or leave it out of --output", path)
+// current returns the spare that goes on with an output's name, or nil.
+func (s *spares) current(output string) *spare {
+	for _, c := range slices.Backward(s.of[output]) {
+		if c.lengths == nil && c.path != "" {
+			return c
+		}
+	}
+	return nil
+}
+
+// leadsTo reports whether a spare is still there, and is of the file that now has this mark.
+func (c *spare) leadsTo(output string, m mark) bool {
+	isEmpty, isUnchanged := c.holds.Bytes == 0, c.holds == m
+	return stampOf(c.path).Bytes == c.holds.Bytes && (isEmpty || isUnchanged || c.holds.describes(output))
+}
+
+// keep sees to it that a spare has an output's rows at a set. It copies only those that are new.
+func (s *spares) keep(output, key string, m mark) error {
+	dir, err := sparesDir(output)
+	if err != nil || m.Bytes <= 0 || s.needless || inArchive(dir) {
+		return err
+	}
+	c := s.current(output)
+	if c == nil || !c.leadsTo(output, m) {
+		c = new(spare)
+		err = s.add(output, c)
+	}
+	if err == nil && c.holds.Bytes < m.Bytes {
+		err = c.fill(output, m)
+	}
+	if err != nil {
+		return fmt.Errorf("keep a spare copy of the first %d bytes of %s in %s: %w", m.Bytes, output, dir, err)
+	}
+	c.until = max(c.until, key)
+	return nil
+}
+
+// cover comes before a set is saved, and settles its marks. A file that has left its name since the set
+// takes the place of whatever has that name now.
+func (s *spares) cover(key string, present marks) error {
+	moved, allowance := marks{}, int64(math.MaxInt64)
+	for output, all := range s.of {
+		for _, c := range all {
+			if bytes, spans := c.lengths[key]; spans {
+				m, _, _ := markOf(c.path, bytes)
+				if moved[output] = m.further(c.path, &allowance); m.Bytes != bytes {
+					return fmt.Errorf("the program has moved or packed %s, and no copy of its rows could be made; make room beside it", output)
+				}
 			}
-			moved, err := t.node.moveAside(map[string][]string{"": where([]string{spareOf(o.real)}, exists)})
-			if err != nil {
-				return nil, err
+		}
+	}
+	for output, m := range present {
+		if _, replaced := moved[output]; !replaced {
+			if err := s.keep(output, key, m); err != nil {
+				return err
 			}
-			notes = append(append(notes, "found that the job has moved or replaced "+path+", and kept a copy of its saved rows"), moved...)
-			o.held.Close()
-			delete(t.node.marks, path)
-			delete(t.restored, path)
-			continue
-		}
-		if _, is := t.repeated(path, o.Bytes, t.node.lister.start); is {
-			return nil, fmt.Errorf("the program has written the last saved record of %s again, so the next launch cuts that too; print its time with more digits", path)
-		}
-		_, label, err := t.node.laterRecord(path, t.node.lister.start, o.Bytes)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		} else if slices.Contains(o.further, t.node.matcher.naming.key(label)) {
-			return nil, errDisorder(t.node.LostNodes, "the restore cut %s at its record of %s, but the program went on with that of %s, and the rows between are now only in a cut; "+
-				"have the mark match a label in the sets' units, or run again if you have made it write less often", path, o.first, label)
-		} else if label != "" {
-			o.held.Close()
-			delete(t.restored, path)
 		}
 	}
-	return notes, nil
+	s.marks = marks{}
+	maps.Copy(s.marks, present)
+	maps.Copy(s.marks, moved)
+	return nil
 }
 
-// keepRemade follows a save. It ends the trials of the outputs that the program has made again.
-func (t *trials) keepRemade() (notes []string, err error) {
-	var spares []string
-	for path, o := range t.restored {
-		if o.bare && !o.describes(path) {
-			spares, notes = append(spares, spareOf(o.real)), append(notes, "found that the job has made "+path+" again, and kept a copy of its saved lines")
-			o.held.Close()
-			delete(t.restored, path)
-		}
+// release ends the spares that no set from this one on counts. What it cannot end, the next restore does.
+func (s *spares) release(floor string) (notes []string) {
+	for output, all := range s.of {
+		s.of[output] = slices.DeleteFunc(all, func(c *spare) bool {
+			if c.until < floor && !c.lasting {
+				os.Remove(c.path)
+			} else if c.until < floor {
+				note, _ := putSpareAside(c.path)
+				notes = append(notes, note...)
+			}
+			return c.until < floor
+		})
 	}
-	moved, err := t.node.moveAside(map[string][]string{"": where(spares, exists)})
-	return append(notes, moved...), err
+	return notes
 }
 
-// dropSpares deletes the copies that the program, which has exited, has left no need for.
-func (t *trials) dropSpares() {
-	for path, o := range t.restored {
-		if o.describes(path) {
-			os.Remove(spareOf(o.real))
-			o.held.Close()
-			delete(t.restored, path)
+// dropNeedless follows an exit with 0. An output that is still in place is then its user's, who may move it away.
+func (s *spares) dropNeedless() {
+	s.needless = true
+	for output := range s.of {
+		if c := s.current(output); c != nil && c.holds.describes(output) {
+			os.Remove(c.path)
+			removeIfEmpty(filepath.Dir(c.path))
 		}
 	}
+}
+
+// putSpareAside gives a spare its output's name, in a directory that users can see.
+func putSpareAside(path string) (notes []string, err error) {
+	dir := filepath.Dir(path)
+	aside := filepath.Join(besideSpares(dir, asideName()), filepath.Base(dir))
+	if err := cmp.Or(os.MkdirAll(filepath.Dir(aside), private), os.Rename(path, aside)); err != nil {
+		return nil, fmt.Errorf("put a spare aside: %w", err)
+	}
+	return []string{"kept a copy of rows that their output no longer has in " + aside}, nil
 }

@@ -37,12 +37,13 @@ type watcher struct {
 	replaced   map[string]*rights.Holders // of the files that were in its way, since 0.5.0 saved none
 	given      map[identity]bool          // those of its files that are watched for a reader
 	first      []*firststart.Keeper       // of the start notes, until a set is saved
-	signing    chan struct{}              // is full while a watcher that leaves is ending those, or is copying an output
+	signing    chan struct{}              // is full while a watcher that leaves is ending those
 	begunAnew  []string                   // the outputs that an earlier launch wrote over, while there is no checkpoint
 	brought    string                     // a restart file that the user has brought to any node, while there is none
 	movedAside []string                   // since the last report
 	trials     trials
 	rotations  rotations
+	spares     spares
 	observing  bool // the program may have started
 	inspected  inspection
 	verdicts   map[string]verdict  // by key
@@ -76,7 +77,7 @@ func newWatcher() *watcher {
 	w.connect = func(o client.Options) (keeper, error) { return client.Open(o) }
 	w.processes = func() []string { return processesOf(w.Run) }
 	w.rotations = rotations{node: w, held: map[string]*os.File{}, launched: map[uint64]mark{}}
-	w.vacate = w.awaitLeavers
+	w.spares.of, w.vacate = map[string][]*spare{}, w.awaitLeavers
 	return w
 }
 
@@ -206,7 +207,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		return w.stage(o.Slices)
 	case reinspect:
 		if r, err = w.inspect(o.Key); err == nil && r.Against == "" {
-			r.Against, err = w.markOutputs(o.Lengths)
+			r.Against, err = w.markAndKeep(o.Key, o.Lengths)
 		}
 	case confirm:
 		return w.confirm(o.Key), nil
@@ -224,10 +225,6 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		if !w.programGone() {
 			r.Against = "the program still runs"
 		}
-	case keepMoved:
-		w.signing <- struct{}{}
-		err = w.rotations.look()
-		<-w.signing
 	case leave:
 		w.endFirst(true)
 	}
@@ -287,10 +284,10 @@ func (w *watcher) list(ended bool) (r report, err error) {
 		if w.Done == "" { // which lets a program finish a set late
 			r.Behind = cmp.Or(r.Behind, q.fallen)
 		}
-		if r.Notes, err = w.trials.judgeRestored(); err == nil && w.LostNodes && l.floor != "" {
+		if err = w.trials.judge(); err == nil && w.LostNodes && l.floor != "" {
 			_, err = w.findCuts(l.floor) // no save may follow the last rows
 		}
-		w.trials.dropSpares()
+		w.spares.dropNeedless()
 	}
 	return r, cmp.Or(err, w.last.check(ended && q.top == l.floor))
 }
@@ -304,9 +301,7 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 	for _, s := range w.searches {
 		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })
 	}
-	w.rotations.release(floor)
-	r.Notes, err = w.trials.keepRemade()
-	err = cmp.Or(err, w.lister.release(floor))
+	r.Notes, err = w.spares.release(floor), w.lister.release(floor)
 	if err := w.lister.prune(superseded); err != nil {
 		r.Notes = append(r.Notes, "could not prune an old set: "+err.Error())
 	}

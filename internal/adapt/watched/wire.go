@@ -47,7 +47,6 @@ const (
 	greet                 // only answer
 	census                // say whether the program has gone from this node
 	leave                 // it has from all, so end the start notes
-	keepMoved             // copy any output that the program has just moved away
 )
 
 type order struct {

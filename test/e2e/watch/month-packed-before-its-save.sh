@@ -18,7 +18,7 @@ job() { run --ranks 1 --watch 'restart.{step}' --start-from none --check 'test -
 expect() { [ "$status $(zcat hist.0.txt.gz | cut -d' ' -f1 | xargs)" = "$1 1 2 3 4 5" ] || wrong "status $status $2, and the month has $(zcat hist.0.txt.gz | xargs)"; }
 export KEDGE_AGENT_KEEP_DURABLE=1steps:9
 job; expect 0 "at first"
-[ -z "$(find . -maxdepth 1 -name '.kedge-*' -size +0)" ] || wrong "copies are left: $(ls -A)"
+[ -z "$(find . -path './.kedge-*' -type f -size +0)" ] || wrong "copies are left: $(ls -AR)"
 control && right "the month is whole"
 op rollback --step 3 || no_setup "the rollback"
 job; expect 70 "after the rollback"

@@ -1,0 +1,149 @@
+package watched
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/errcode"
+)
+
+// A program that resumes may empty an output as it opens it, or go on with another record than the restore cut first.
+// So each restored output is on trial until it has a new record.
+
+// trials has the outputs in one node's care that are still on trial.
+type trials struct {
+	node     *watcher
+	restored map[string]restoredOutput
+}
+
+// restoredOutput is such an output.
+type restoredOutput struct {
+	mark
+	first   string   // the label of the first record that was cut
+	further []string // the keys of those after it
+	bare    bool     // its saved bytes have no record, so it may have been made after the set, and be made again
+	held    *os.File // so that no new file gets its inode's number
+}
+
+// note comes before the rewind, and notes the records that are about to be cut.
+func (t *trials) note(all marks, key string) (err error) {
+	const remembered = 1 << 12
+	for path, m := range all {
+		if m.Bytes < 0 || !t.node.matcher.isOutput(path) {
+			continue
+		}
+		o := restoredOutput{mark: m}
+		if from, is := t.repeated(path, m.Bytes, key); is && m.describes(path) {
+			if o.mark, _, err = markOf(path, from); err != nil {
+				return err
+			}
+			all[path] = o.mark
+		}
+		// The rewind reports a file that cannot be read.
+		firstRecord, _ := t.node.eachRecord(path, 0, func(string, string) bool { return false })
+		o.bare = m.Bytes > 0 && firstRecord >= m.Bytes
+		_, _ = t.node.eachRecord(path, m.Bytes, func(found, label string) bool {
+			if found > key && o.first == "" {
+				o.first = label
+			} else if found > max(key, t.node.matcher.naming.key(o.first)) && !slices.Contains(o.further[max(len(o.further)-1, 0):], found) {
+				o.further = append(o.further, found)
+			}
+			return len(o.further) < remembered
+		})
+		t.restored[path] = o
+	}
+	return nil
+}
+
+// repeated reports whether the record that ends at a mark has the set's time, and comes again straight after it. A launch has then
+// shown that it is of a later step, whose time is rounded. It returns where that record begins.
+func (t *trials) repeated(path string, end int64, key string) (from int64, is bool) {
+	const longest = 1 << 20
+	f, _, err := open(path)
+	if err != nil {
+		return 0, false
+	}
+	defer f.Close()
+	m := t.node.matcher
+	_, err = m.output[m.outputOf(path)].scan(io.NewSectionReader(f, 0, end), max(end-longest, 0), func(offset int64, label, _ string) bool {
+		from, is = offset, m.naming == byTime && m.naming.key(label) == key
+		return true
+	})
+	if err != nil || !is {
+		return 0, false
+	}
+	both := make([]byte, 2*(end-from))
+	_, err = f.ReadAt(both, from)
+	return from, err == nil && bytes.Equal(both[:end-from], both[end-from:])
+}
+
+// begin follows the rewind. From then on, the launch's marks go on from the checkpoint's.
+func (t *trials) begin(key string) (notes []string, err error) {
+	t.node.marks, t.node.marked = map[string]mark{}, map[string]stamp{}
+	for _, path := range slices.Sorted(maps.Keys(t.restored)) {
+		o := t.restored[path]
+		if o.Bytes == 0 {
+			continue
+		} else if !o.describes(path) {
+			notes = append(notes, fmt.Sprintf("found the output %s moved away, so it begins anew without the %d bytes that the checkpoint counts", path, o.Bytes))
+			delete(t.restored, path)
+			continue
+		}
+		if o.held, err = os.OpenFile(path, unix.O_PATH, 0); err != nil {
+			return notes, err
+		}
+		t.restored[path], t.node.marks[path], t.node.marked[path] = o, o.mark, stampOf(path)
+		if err := t.node.spares.keep(path, key, o.mark); err != nil {
+			return notes, err
+		}
+	}
+	return notes, nil
+}
+
+// judge ends the trial of the outputs that pass it. One that has no new record yet may still be opened, so its trial goes on.
+func (t *trials) judge() error {
+	for _, path := range slices.Sorted(maps.Keys(t.restored)) {
+		o := t.restored[path]
+		if refresh(path); o.Bytes > 0 && stampOf(path) == t.node.marked[path] {
+			continue
+		} else if o.Bytes > 0 && !o.describes(path) {
+			if !o.bare && stampOf(path).Inode == t.node.marked[path].Inode {
+				return errcode.New(errcode.Unsafe, "the program did not keep the saved rows of %s when it resumed, and the next launch puts them back; "+
+					"have it append to that file, or leave it out of --output", path)
+			}
+			// The program may have deleted the file as it opened it.
+			if c := t.node.spares.current(path); c != nil {
+				c.lasting = true
+			}
+			delete(t.node.marks, path)
+			t.end(path)
+			continue
+		}
+		if _, is := t.repeated(path, o.Bytes, t.node.lister.start); is {
+			return fmt.Errorf("the program has written the last saved record of %s again, so the next launch cuts that too; print its time with more digits", path)
+		}
+		_, label, err := t.node.laterRecord(path, t.node.lister.start, o.Bytes)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		} else if slices.Contains(o.further, t.node.matcher.naming.key(label)) {
+			return errDisorder(t.node.LostNodes, "the restore cut %s at its record of %s, but the program went on with that of %s, and the rows between are now only in a cut; "+
+				"have the mark match a label in the sets' units, or run again if you have made it write less often", path, o.first, label)
+		} else if label != "" {
+			t.end(path)
+		}
+	}
+	return nil
+}
+
+func (t *trials) end(path string) {
+	t.restored[path].held.Close()
+	delete(t.restored, path)
+}
