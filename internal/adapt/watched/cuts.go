@@ -23,6 +23,7 @@ type cut struct {
 	Bytes  int64 // of the whole file
 	Bare   bool  // the launch has added lines, and none is a record
 	Beside beside
+	Span   span
 
 	// Unless the cut is proven, the bytes after it may be the beginning of a later record, or the end of an earlier one.
 	ModifiedNs int64
@@ -86,8 +87,8 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 	usual, before, count := w.rhythms[path], at.newest, at.count
 	inReach := before <= usual.newest
 	// A line that only looks like a later record is given away by those after it, so the search goes on to the end.
-	end, err := o.scan(io.NewSectionReader(f, 0, info.Size()), at.Bytes, func(offset int64, label, printed string) bool {
-		found := w.matcher.naming.key(label)
+	end, err := o.scan(io.NewSectionReader(f, 0, info.Size()), at.Bytes, func(r rowStart) bool {
+		offset, found, label, printed := r.offset, r.key, r.label, r.printed
 		fell := found < before
 		if count++; found != before {
 			before, count, inReach = found, 1, before <= usual.newest
@@ -143,6 +144,7 @@ func (w *watcher) findCuts(key string) (r report, err error) {
 		if code := errcode.CodeOf(err); err != nil && (code == errcode.Invalid || code == errcode.Unsafe || errors.Is(err, errIntruder)) {
 			return r, err
 		} else if err == nil {
+			c.Span = w.spanOf(path, c)
 			r.Cuts[path] = c
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			r.Against = err.Error()
@@ -157,10 +159,15 @@ func (s *Session) lengths(ctx context.Context, c set, writtenNs int64) (lengths 
 	if len(s.output) == 0 {
 		return lengths, against, nil
 	}
+	series, err := s.beginSeries(ctx)
+	if err != nil {
+		return nil, against, err
+	}
 	reports, err := s.ask(ctx, func(int) order { return order{Verb: search, Key: c.key} })
 	if against = s.objections(reports); err != nil || against.why != "" {
 		return nil, against, err
 	}
+	series.note(reports)
 	var unproven []string
 	files := make([]int, len(s.output))
 	for node, r := range reports {
@@ -174,8 +181,10 @@ func (s *Session) lengths(ctx context.Context, c set, writtenNs int64) (lengths 
 			against = cmp.Or(against, s.mistrust(c, located{node, path}, at))
 			if lengths[node][path] = at.Offset; at.Proven {
 				continue
+			} else if !series.isFinished(located{node, path}, at.Span) {
+				unproven = append(unproven, path)
 			}
-			if unproven = append(unproven, path); c.proof == exited || at.ModifiedNs < writtenNs || at.WholeLines && at.ModifiedNs == writtenNs {
+			if c.proof == exited || at.ModifiedNs < writtenNs || at.WholeLines && at.ModifiedNs == writtenNs {
 				lengths[node][path] = at.Bytes
 			} else if at.WholeLines && at.Offset < at.Bytes {
 				against = cmp.Or(against, objection{why: "the last lines of " + path + " may begin a later record", quiet: true})

@@ -27,7 +27,8 @@ func (r rhythms) note(w *watcher, all marks) {
 	for path := range outputs {
 		var counts []int
 		last, from := "", max(all[path].Bytes-lookBack, 0)
-		_, _ = w.eachRecord(path, from, func(key, _ string) bool {
+		_, _ = w.eachRecord(path, from, func(r rowStart) bool {
+			key := r.key
 			if key != last {
 				last, counts = key, append(counts, 0)
 			}

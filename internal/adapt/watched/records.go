@@ -3,7 +3,9 @@ package watched
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -18,6 +20,7 @@ import (
 type output struct {
 	pattern
 	mark  string
+	by    naming           // that of the sets
 	lines []*regexp.Regexp // of the mark
 }
 
@@ -51,7 +54,7 @@ func compileOutput(text string, by naming) (o output, err error) {
 		return o, errcode.New(errcode.Invalid, "--output %q must say how each record begins, with one %s, as in --output '%s=%[2]s '; "+
 			"for a binary file, have the program begin a new one at each set instead", text, by, file)
 	}
-	o.mark = mark
+	o.mark, o.by = mark, by
 	for line := range strings.Lines(strings.NewReplacer(`\n`, "\n", `\t`, "\t").Replace(mark)) {
 		expression := `^[ \t]*`
 		for _, word := range markWord.FindAllString(strings.TrimLeft(line, " "), -1) {
@@ -95,19 +98,24 @@ func (o output) checkSplit() (err error) {
 	return err
 }
 
+// rowStart is where a record begins.
+type rowStart struct {
+	offset              int64
+	key, label, printed string
+}
+
 // scan visits the records from a line's offset on, until visit returns false. It returns the offset of that record. If it comes
 // to the end instead, it returns the offset of what may yet become a record: an unfinished line, or a mark's first lines.
-func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label, printed string) bool) (end int64, err error) {
+func (o output) scan(f io.ReaderAt, offset int64, visit func(rowStart) bool) (end int64, err error) {
 	type begun struct {
-		offset         int64
-		lines          int
-		label, printed string
+		rowStart
+		lines int
 	}
 	var marks []begun // that the last lines could be the start of, oldest first
 	lines := bufio.NewReaderSize(io.NewSectionReader(f, offset, math.MaxInt64-offset), markedBytes)
 	for {
 		head, length, err := readLine(lines)
-		if marks = append(marks, begun{offset: offset}); errors.Is(err, io.EOF) {
+		if marks = append(marks, begun{rowStart: rowStart{offset: offset}}); errors.Is(err, io.EOF) {
 			return marks[0].offset, nil
 		} else if err != nil {
 			return 0, err
@@ -119,15 +127,52 @@ func (o output) scan(f io.ReaderAt, offset int64, visit func(offset int64, label
 				continue
 			} else if m.lines++; len(texts) > 1 {
 				m.label, m.printed = labelOf(texts[1:])
+				m.key = o.by.key(m.label)
 			}
 			if m.lines < len(o.lines) {
 				going = append(going, m)
-			} else if !visit(m.offset, m.label, m.printed) {
+			} else if !visit(m.rowStart) {
 				return m.offset, nil
 			}
 		}
 		marks, offset = going, offset+length
 	}
+}
+
+// eachRecord is scan for an output's name.
+func (w *watcher) eachRecord(path string, from int64, visit func(rowStart) bool) (end int64, err error) {
+	f, _, err := open(path)
+	if err != nil {
+		return 0, fmt.Errorf("read an output: %w", err)
+	}
+	defer f.Close()
+	return w.matcher.output[w.matcher.outputOf(path)].scan(f, from, visit)
+}
+
+// laterRecord finds an output's first record after a set, from a line's offset on. With no set, only records up to 0 belong to the start.
+func (w *watcher) laterRecord(path, key string, from int64) (offset int64, label string, err error) {
+	key = cmp.Or(key, w.matcher.naming.key("0"))
+	offset, err = w.eachRecord(path, from, func(r rowStart) bool {
+		if r.key > key || len(r.key) != len(key) {
+			label = r.label
+		}
+		return label == ""
+	})
+	return offset, label, err
+}
+
+// lastRecord finds the last one that begins in an output's first bytes. It has no key if there is none, or the file cannot be read.
+func (w *watcher) lastRecord(path string, bytes int64) (last rowStart) {
+	for from, back := bytes, int64(markedBytes); last.key == "" && from > 0; back *= 8 {
+		from = max(bytes-back, 0)
+		_, _ = w.eachRecord(path, from, func(r rowStart) bool {
+			if inMidLine := r.offset == from && from > 0; !inMidLine && r.offset < bytes {
+				last = r
+			}
+			return r.offset < bytes
+		})
+	}
+	return last
 }
 
 // labelOf takes a label's text, and perhaps the rest of its number. It also returns the two together.

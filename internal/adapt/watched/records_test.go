@@ -48,7 +48,7 @@ func TestWhereAnOutputIsCut(t *testing.T) {
 			continue
 		}
 		require.NoError(t, err)
-		require.Equal(t, cut{int64(strings.Index(c.text, "|")), c.proven, int64(len(text)), at.Bare, at.Beside, at.ModifiedNs, at.WholeLines}, at, c.mark)
+		require.Equal(t, cut{int64(strings.Index(c.text, "|")), c.proven, int64(len(text)), at.Bare, at.Beside, at.Span, at.ModifiedNs, at.WholeLines}, at, c.mark)
 	}
 }
 
@@ -58,7 +58,7 @@ func BenchmarkScan(b *testing.B) {
 	text := strings.Repeat("ITEM: TIMESTEP\n10\n"+strings.Repeat("123456 1.234567 2.345678 3.456789\n", 10000), 10)
 	b.SetBytes(int64(len(text)))
 	for b.Loop() {
-		_, err := o.scan(strings.NewReader(text), 0, func(int64, string, string) bool { return true })
+		_, err := o.scan(strings.NewReader(text), 0, func(rowStart) bool { return true })
 		require.NoError(b, err)
 	}
 }

@@ -53,10 +53,10 @@ func (r *rotations) keep(output string, f *os.File) {
 	c := &spare{lengths: map[string]int64{}}
 	var bytes, records int64
 	// On NFS, a file that another node has deleted cannot be read.
-	_, _ = m.output[m.outputOf(output)].scan(f, 0, func(offset int64, label, _ string) bool {
-		for ; len(keys) > 0 && keys[0] < m.naming.key(label); keys = keys[1:] {
+	_, _ = m.output[m.outputOf(output)].scan(f, 0, func(row rowStart) bool {
+		for ; len(keys) > 0 && keys[0] < row.key; keys = keys[1:] {
 			if records > 0 {
-				c.lengths[keys[0]], c.until, bytes = offset, keys[0], offset
+				c.lengths[keys[0]], c.until, bytes = row.offset, keys[0], row.offset
 			}
 		}
 		records++

@@ -281,25 +281,3 @@ func (w *watcher) settle(key string, certain bool) (r report, err error) {
 	moved, err := w.moveAside(stale)
 	return report{Notes: append(notes, moved...)}, err
 }
-
-// laterRecord finds an output's first record after a set, from a line's offset on. With no set, only records up to 0 belong to the start.
-func (w *watcher) laterRecord(path, key string, from int64) (offset int64, label string, err error) {
-	key = cmp.Or(key, w.matcher.naming.key("0"))
-	offset, err = w.eachRecord(path, from, func(found, text string) bool {
-		if found > key || len(found) != len(key) {
-			label = text
-		}
-		return label == ""
-	})
-	return offset, label, err
-}
-
-// eachRecord is scan for an output's name.
-func (w *watcher) eachRecord(path string, from int64, visit func(key, label string) bool) (end int64, err error) {
-	f, _, err := open(path)
-	if err != nil {
-		return 0, fmt.Errorf("read an output: %w", err)
-	}
-	defer f.Close()
-	return w.matcher.output[w.matcher.outputOf(path)].scan(f, from, func(_ int64, label, _ string) bool { return visit(w.matcher.naming.key(label), label) })
-}

@@ -48,9 +48,10 @@ func (t *trials) note(all marks, key string) (err error) {
 			all[path] = o.mark
 		}
 		// The rewind reports a file that cannot be read.
-		firstRecord, _ := t.node.eachRecord(path, 0, func(string, string) bool { return false })
+		firstRecord, _ := t.node.eachRecord(path, 0, func(rowStart) bool { return false })
 		o.bare = m.Bytes > 0 && firstRecord >= m.Bytes
-		_, _ = t.node.eachRecord(path, m.Bytes, func(found, label string) bool {
+		_, _ = t.node.eachRecord(path, m.Bytes, func(r rowStart) bool {
+			found, label := r.key, r.label
 			if found > key && o.first == "" {
 				o.first = label
 			} else if found > max(key, t.node.matcher.naming.key(o.first)) && !slices.Contains(o.further[max(len(o.further)-1, 0):], found) {
@@ -73,8 +74,8 @@ func (t *trials) repeated(path string, end int64, key string) (from int64, is bo
 	}
 	defer f.Close()
 	m := t.node.matcher
-	_, err = m.output[m.outputOf(path)].scan(io.NewSectionReader(f, 0, end), max(end-longest, 0), func(offset int64, label, _ string) bool {
-		from, is = offset, m.naming == byTime && m.naming.key(label) == key
+	_, err = m.output[m.outputOf(path)].scan(io.NewSectionReader(f, 0, end), max(end-longest, 0), func(r rowStart) bool {
+		from, is = r.offset, m.naming == byTime && r.key == key
 		return true
 	})
 	if err != nil || !is {

@@ -48,6 +48,7 @@ type watcher struct {
 	inspected  inspection
 	verdicts   map[string]verdict  // by key
 	searches   map[string]searches // by output
+	spans      map[string]span     // by output
 	rhythms    rhythms             // by output, after the loss of a node
 	staged     staging
 	last       savedSet
@@ -77,7 +78,8 @@ func newWatcher() *watcher {
 	w.connect = func(o client.Options) (keeper, error) { return client.Open(o) }
 	w.processes = func() []string { return processesOf(w.Run) }
 	w.rotations = rotations{node: w, held: map[string]*os.File{}, launched: map[uint64]mark{}}
-	w.spares.of, w.vacate = map[string][]*spare{}, w.awaitLeavers
+	w.spares.of, w.spans = map[string][]*spare{}, map[string]span{}
+	w.vacate = w.awaitLeavers
 	return w
 }
 
@@ -201,6 +203,8 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		}
 	case check:
 		return w.check(ctx)
+	case listOpen:
+		r.Open = w.openOutputs()
 	case search:
 		return w.findCuts(o.Key)
 	case stage:

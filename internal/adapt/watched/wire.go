@@ -36,6 +36,7 @@ const (
 	recall                // say whether a restored file has been read
 	inspect               // describe a set's files, unless one is open
 	check                 // run --check on those, or else their format's
+	listOpen              // say which outputs are open for writing
 	search                // find where the set cuts the outputs
 	stage                 // copy slices of it
 	reinspect             // describe it again, and mark the outputs
@@ -107,6 +108,7 @@ type report struct {
 
 	Files   []slice        // weigh and the inspections: those in its care, whole
 	Checker string         // check: the one that ran
+	Open    []string       // listOpen
 	Cuts    map[string]cut // search: of the outputs in its care
 	Newest  string         // lookOut: a file
 	Age     time.Duration  // of its last change
