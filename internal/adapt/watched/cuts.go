@@ -83,12 +83,20 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 	}
 	at, o := known.from(path, key), w.matcher.output[w.matcher.outputOf(path)]
 	var wrong error
+	var doubt unclearLine
 	var next string
 	usual, before, count := w.rhythms[path], at.newest, at.count
-	inReach := before <= usual.newest
+	inReach, hasRecord := before <= usual.newest, at.newest != ""
 	// A line that only looks like a later record is given away by those after it, so the search goes on to the end.
 	end, err := o.scan(io.NewSectionReader(f, 0, info.Size()), at.Bytes, func(r rowStart) bool {
 		offset, found, label, printed := r.offset, r.key, r.label, r.printed
+		// A legend can only come before the launch's first record.
+		if !hasRecord {
+			if doubt.pass(r, key); r.unclear {
+				return true
+			}
+			hasRecord = offset >= known.launched
+		}
 		fell := found < before
 		if count++; found != before {
 			before, count, inReach = found, 1, before <= usual.newest
@@ -112,6 +120,8 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 	})
 	if err = cmp.Or(err, wrong); err != nil {
 		return c, err
+	} else if doubt.key != "" {
+		return c, errors.New(doubt.advice(path))
 	} else if !c.Proven {
 		c.Offset, c.Bare = end, at.newest == "" && end > known.launched
 	}

@@ -19,16 +19,17 @@ import (
 // output is a pattern of appended files, and how their records begin.
 type output struct {
 	pattern
-	mark  string
-	by    naming           // that of the sets
-	lines []*regexp.Regexp // of the mark
+	mark     string
+	by       naming           // that of the sets
+	loneTime bool             // the mark is a time and a blank
+	lines    []*regexp.Regexp // of the mark
 }
 
 // restOfNumber keeps a mark that ends with {step} from taking 1.5e+01 for step 1.
 const restOfNumber = `((?:\.[0-9]+)?(?:\.?[eEdD][-+][0-9]+)?)`
 
-// afterLoneTime keeps a mark with no other text from taking "1. energy", in a legend, for the time 1.
-const afterLoneTime = `(?:[ \t]|\.[ \t]+[-+.0-9\r\n])`
+// legendLine matches "1. energy", in a legend, and "2. Oslo 8", as Fortran prints the time 2. A mark with no other text cannot tell them apart.
+var legendLine = regexp.MustCompile(`^[ \t]*[0-9]+\.[ \t]+[^-+.0-9 \t\r\n]`)
 
 // markedBytes is how much of a line a mark can match.
 const markedBytes = 64 << 10
@@ -55,6 +56,7 @@ func compileOutput(text string, by naming) (o output, err error) {
 			"for a binary file, have the program begin a new one at each set instead", text, by, file)
 	}
 	o.mark, o.by = mark, by
+	o.loneTime = strings.TrimRight(strings.TrimLeft(mark, " "), " *") == string(byTime) && strings.Contains(mark, "} ")
 	for line := range strings.Lines(strings.NewReplacer(`\n`, "\n", `\t`, "\t").Replace(mark)) {
 		expression := `^[ \t]*`
 		for _, word := range markWord.FindAllString(strings.TrimLeft(line, " "), -1) {
@@ -70,8 +72,6 @@ func compileOutput(text string, by naming) (o output, err error) {
 			expression += `[ \t\r]*\n`
 		} else if strings.HasSuffix(line, string(byStep)) {
 			expression += restOfNumber
-		} else if strings.TrimRight(strings.TrimLeft(line, " "), " *") == string(byTime) {
-			expression = strings.Replace(expression, `\.??)[ \t]+`, `)`+afterLoneTime, 1)
 		}
 		compiled, err := regexp.Compile(expression)
 		if err != nil {
@@ -102,6 +102,25 @@ func (o output) checkSplit() (err error) {
 type rowStart struct {
 	offset              int64
 	key, label, printed string
+	unclear             bool // it may be a legend's line instead
+}
+
+// unclearLine is the lowest such line after a set's last record that, as a record, would be later than the set.
+type unclearLine struct{ key, label string }
+
+// pass takes the lines up to the first clear record after the set. One with a lower label shows that the line was no record.
+func (u *unclearLine) pass(r rowStart, setKey string) {
+	isLower := u.key == "" || r.key < u.key
+	if r.unclear && isLower && r.key > setKey {
+		*u = unclearLine{r.key, r.label}
+	} else if !r.unclear && isLower {
+		*u = unclearLine{}
+	}
+}
+
+func (u unclearLine) advice(path string) string {
+	return fmt.Sprintf("%s has a line that begins with %q, which may be a record or a legend; if it is a record, give the mark '{time} ?', "+
+		"and otherwise have the legend's lines begin with #", path, u.label)
 }
 
 // scan visits the records from a line's offset on, until visit returns false. It returns the offset of that record. If it comes
@@ -127,7 +146,7 @@ func (o output) scan(f io.ReaderAt, offset int64, visit func(rowStart) bool) (en
 				continue
 			} else if m.lines++; len(texts) > 1 {
 				m.label, m.printed = labelOf(texts[1:])
-				m.key = o.by.key(m.label)
+				m.key, m.unclear = o.by.key(m.label), o.loneTime && legendLine.Match(head)
 			}
 			if m.lines < len(o.lines) {
 				going = append(going, m)
@@ -139,8 +158,8 @@ func (o output) scan(f io.ReaderAt, offset int64, visit func(rowStart) bool) (en
 	}
 }
 
-// eachRecord is scan for an output's name.
-func (w *watcher) eachRecord(path string, from int64, visit func(rowStart) bool) (end int64, err error) {
+// scanFile is scan for an output's name.
+func (w *watcher) scanFile(path string, from int64, visit func(rowStart) bool) (end int64, err error) {
 	f, _, err := open(path)
 	if err != nil {
 		return 0, fmt.Errorf("read an output: %w", err)
@@ -149,23 +168,33 @@ func (w *watcher) eachRecord(path string, from int64, visit func(rowStart) bool)
 	return w.matcher.output[w.matcher.outputOf(path)].scan(f, from, visit)
 }
 
-// laterRecord finds an output's first record after a set, from a line's offset on. With no set, only records up to 0 belong to the start.
+// eachRecord leaves out the unclear lines.
+func (w *watcher) eachRecord(path string, from int64, visit func(rowStart) bool) (end int64, err error) {
+	return w.scanFile(path, from, func(r rowStart) bool { return r.unclear || visit(r) })
+}
+
+// laterRecord finds where a restore cuts an output that has no mark, which is at its first record after a set.
+// With no set, only records up to 0 belong to the start.
 func (w *watcher) laterRecord(path, key string, from int64) (offset int64, label string, err error) {
 	key = cmp.Or(key, w.matcher.naming.key("0"))
-	offset, err = w.eachRecord(path, from, func(r rowStart) bool {
-		if r.key > key || len(r.key) != len(key) {
+	var doubt unclearLine
+	offset, err = w.scanFile(path, from, func(r rowStart) bool {
+		if doubt.pass(r, key); !r.unclear && (r.key > key || len(r.key) != len(key)) {
 			label = r.label
 		}
 		return label == ""
 	})
+	if err == nil && doubt.key != "" {
+		err = errcode.New(errcode.Unsafe, "it is not known where to cut an output, since %s", doubt.advice(path))
+	}
 	return offset, label, err
 }
 
-// lastRecord finds the last one that begins in an output's first bytes. It has no key if there is none, or the file cannot be read.
+// lastRecord finds the last record or unclear line that begins in an output's first bytes. It has no key if there is none, or the file cannot be read.
 func (w *watcher) lastRecord(path string, bytes int64) (last rowStart) {
 	for from, back := bytes, int64(markedBytes); last.key == "" && from > 0; back *= 8 {
 		from = max(bytes-back, 0)
-		_, _ = w.eachRecord(path, from, func(r rowStart) bool {
+		_, _ = w.scanFile(path, from, func(r rowStart) bool {
 			if inMidLine := r.offset == from && from > 0; !inMidLine && r.offset < bytes {
 				last = r
 			}

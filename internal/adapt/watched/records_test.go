@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // Each text has a | where it is to be cut for the set 10.
@@ -25,6 +27,11 @@ func TestWhereAnOutputIsCut(t *testing.T) {
 		{mark: frame, text: "ITEM: TIMESTEP\n10\n|ITEM: TIMESTEP\n"},
 		{mark: "Time = {time}", text: "Time = 9.5\nTime = 1.0E+01\n|Time = 0.105D+02\n", proven: true},
 		{mark: "{step}", text: "10 " + strings.Repeat("9", 3*markedBytes) + "\n|11\n", proven: true},
+		{mark: "{time} ", text: "9.5 Oslo\n10. Oslo\n|11. Oslo\n11.5 Oslo\n", proven: true},
+		{mark: "{time} ", text: "9.5 Oslo\n|11. Oslo\n", proven: true},
+		{mark: "{time} ", text: "1. time\n12. salt\n9.5 3\n|10.5 3\n", proven: true},
+		{mark: "{time} ", text: "11. Oslo\n11.5 Oslo\n", refusal: "give the mark '{time} ?'"},
+		{mark: "{time} ?", text: "|11. Oslo\n11.5 Oslo\n", proven: true},
 		{mark: "{step}", text: "8\n9\n3\n|11\n", refusal: "fall back to 3"},
 		{mark: "{time}", text: "|2030-01-01\n", refusal: "of another kind"},
 	} {
@@ -39,7 +46,7 @@ func TestWhereAnOutputIsCut(t *testing.T) {
 		text := strings.Replace(c.text, "|", "", 1)
 		var at cut
 		var err error
-		for end := max(len(text)-100, 0); end <= len(text) && err == nil; end++ {
+		for end := max(len(text)-100, 0); end <= len(text) && errcode.CodeOf(err) != errcode.Unsafe; end++ {
 			require.NoError(t, os.WriteFile("T=3", []byte(text[:end]), 0o600))
 			at, err = w.findCut("T=3", by.key("10"))
 		}
@@ -72,4 +79,25 @@ func TestAStepWithAnExponentIsReadWhole(t *testing.T) {
 	at, err := w.findCut("log", byStep.key("10"))
 	require.NoError(t, err)
 	require.EqualValues(t, 12, at.Offset)
+}
+
+// A restore reads the rows of several launches, each of which may have printed a legend. A | is where the set 1.75 cuts them.
+func TestARestoreFailsAtAnUnclearLine(t *testing.T) {
+	t.Chdir(t.TempDir())
+	w := watcherOf(t, Patterns{Restart: []string{"r.{time}"}, Output: []string{"log={time} "}})
+	for _, text := range []string{
+		"1. time\n2. salt\n0.5 3\n1. time\n2. salt\n1.75 3\n|2. 3\n",
+		"1.75 Oslo\n3. salt\n|2.25 Oslo\n",
+		"1.75 Oslo\n2. Oslo\n2.25 Oslo\n",
+		"1.75 Oslo\n2. Oslo\n",
+	} {
+		require.NoError(t, os.WriteFile("log", []byte(strings.Replace(text, "|", "", 1)), 0o600))
+		offset, _, err := w.laterRecord("log", byTime.key("1.75"), 0)
+		if cut := strings.Index(text, "|"); cut < 0 {
+			require.ErrorContains(t, err, `begins with "2."`, text)
+		} else {
+			require.NoError(t, err, text)
+			require.EqualValues(t, cut, offset, text)
+		}
+	}
 }

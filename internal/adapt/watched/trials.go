@@ -131,7 +131,13 @@ func (t *trials) judge() error {
 		if _, is := t.repeated(path, o.Bytes, t.node.lister.start); is {
 			return fmt.Errorf("the program has written the last saved record of %s again, so the next launch cuts that too; print its time with more digits", path)
 		}
-		_, label, err := t.node.laterRecord(path, t.node.lister.start, o.Bytes)
+		var label string
+		_, err := t.node.eachRecord(path, o.Bytes, func(r rowStart) bool {
+			if r.key > t.node.lister.start {
+				label = r.label
+			}
+			return label == ""
+		})
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		} else if slices.Contains(o.further, t.node.matcher.naming.key(label)) {
