@@ -79,6 +79,8 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	_ = f.MarkDeprecated("watch-regular", "it has no effect, since a set is saved only once it is proven whole")
 	f.StringArrayVar(&o.Watch.Output, "output", nil, "files that COMMAND appends to, which a restore cuts back; with --watch, add how a record begins, as in 'log={step} '")
 	f.BoolVar(&o.Watch.Flushed, "output-flushed", false, "with --watch: COMMAND flushes every --output before each set; needed for one that is rarely written")
+	f.StringVar(&o.Watch.Again, "output-again", "",
+		"with --watch: cut or keep the saved record of an --output, if COMMAND writes its {time} again on resuming")
 	f.StringVar(&o.hosts, "hosts", "", "run on these hosts, separated by commas; in Slurm, some of the job's")
 	f.StringVar(&o.hostfile, "hostfile", "", "start agents on the hosts in this file, one a line")
 	f.StringVar(&o.shell, "shell", "", "the command that reaches a host, such as ssh")

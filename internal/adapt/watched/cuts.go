@@ -138,10 +138,9 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 	return c, err
 }
 
+// findCuts judges the restored outputs last, so that no cut counts a row which that has not seen.
 func (w *watcher) findCuts(key string) (r report, err error) {
-	if err = w.trials.judge(); err != nil {
-		return r, err
-	}
+	defer func() { err = cmp.Or(w.trials.judge(), err) }()
 	paths, err := w.ownOutputs()
 	for _, o := range w.matcher.output {
 		if w.cares(o.dir) && !slices.ContainsFunc(slices.Collect(maps.Keys(paths)), o.has) {

@@ -16,6 +16,7 @@ type Patterns struct {
 	Output  []string // --output: appended files, each as FILE=MARK
 	Flushed bool     // --output-flushed: the program flushes them before each set
 	Checker string   // --check: a set's size in bytes, a format's name, or a command
+	Again   string   // --output-again: what becomes of a saved record whose time a resumed launch writes again
 	Done    string   // --done: a file that says that a set is finished
 	Prune   bool     // --prune: delete the sets that a checkpoint has superseded
 
@@ -79,6 +80,10 @@ func (p Patterns) compile() (m matcher, err error) {
 			p.Checker, strings.Join(formats.Names(), ", "))
 	case p.Flushed && len(p.Output) == 0:
 		return m, errcode.New(errcode.Invalid, "--output-flushed goes with --output")
+	case !slices.Contains([]string{"", cutAgain, keepAgain}, p.Again):
+		return m, errcode.New(errcode.Invalid, "--output-again takes %s or %s, and not %q", cutAgain, keepAgain, p.Again)
+	case p.Again != "" && !strings.Contains(strings.Join(p.Output, " "), string(byTime)):
+		return m, errcode.New(errcode.Invalid, "--output-again goes with --watch and an --output whose mark has %s", byTime)
 	case len(p.Restart) == 0:
 		return m, nil
 	}

@@ -34,6 +34,8 @@ func TestARefusalNamesTheFormToUse(t *testing.T) {
 		{Patterns{Restart: step, Done: "done"}, "'done.{step}'"},
 		{Patterns{Restart: step, Done: "done.{step}.*"}, "no * or ?"},
 		{Patterns{Restart: step, Flushed: true}, "goes with --output"},
+		{Patterns{Restart: step, Output: []string{"log={step} "}, Again: "cut"}, "whose mark has {time}"},
+		{Patterns{Restart: []string{"r.{time}"}, Output: []string{"log={time} "}, Again: "Cut"}, "takes cut or keep"},
 		{Patterns{Restart: step, Checker: "./check.sh"}, `'./check.sh "$@"'`},
 		{Patterns{Restart: step, Checker: "netCDF"}, "one of hdf5, netcdf"},
 		{Patterns{Checker: "hdf5"}, "go with --watch"},

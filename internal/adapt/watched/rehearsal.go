@@ -31,6 +31,7 @@ func (p Patterns) Flags() (words []string) {
 		add("--output="+text, true)
 	}
 	add("--output-flushed", p.Flushed)
+	add("--output-again="+p.Again, p.Again != "")
 	add("--check="+p.Checker, p.Checker != "")
 	add("--done="+p.Done, p.Done != "")
 	add("--start-from="+p.StartFrom, p.StartFrom != "")

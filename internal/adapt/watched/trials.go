@@ -1,10 +1,8 @@
 package watched
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -41,8 +39,8 @@ func (t *trials) note(all marks, key string) (err error) {
 			continue
 		}
 		o := restoredOutput{mark: m}
-		if from, is := t.repeated(path, m.Bytes, key); is && m.describes(path) {
-			if o.mark, _, err = markOf(path, from); err != nil {
+		if saved, is := t.repeated(path, m.Bytes, key); is && t.node.Again == cutAgain && m.describes(path) {
+			if o.mark, _, err = markOf(path, saved.offset); err != nil {
 				return err
 			}
 			all[path] = o.mark
@@ -64,26 +62,35 @@ func (t *trials) note(all marks, key string) (err error) {
 	return nil
 }
 
-// repeated reports whether the record that ends at a mark has the set's time, and comes again straight after it. A launch has then
-// shown that it is of a later step, whose time is rounded. It returns where that record begins.
-func (t *trials) repeated(path string, end int64, key string) (from int64, is bool) {
-	const longest = 1 << 20
-	f, _, err := open(path)
-	if err != nil {
-		return 0, false
+// The answers to --output-again.
+const (
+	cutAgain  = "cut"
+	keepAgain = "keep"
+)
+
+// repeated reports whether an output has a record of the set's time on each side of its mark, and where the saved one begins.
+// That is either a later step's, whose time was rounded, or the set's own, followed by a note that the program logs as it resumes.
+func (t *trials) repeated(path string, end int64, key string) (saved rowStart, is bool) {
+	if t.node.matcher.naming != byTime || t.node.Again == keepAgain {
+		return saved, false
 	}
-	defer f.Close()
-	m := t.node.matcher
-	_, err = m.output[m.outputOf(path)].scan(io.NewSectionReader(f, 0, end), max(end-longest, 0), func(r rowStart) bool {
-		from, is = r.offset, m.naming == byTime && r.key == key
-		return true
+	// The callers report a file that cannot be read.
+	_, _ = t.node.scanFile(path, end, func(r rowStart) bool {
+		is = r.key == key
+		return !is && (r.unclear || r.key < key)
 	})
-	if err != nil || !is {
-		return 0, false
+	if is {
+		saved = t.node.lastRecord(path, end)
 	}
-	both := make([]byte, 2*(end-from))
-	_, err = f.ReadAt(both, from)
-	return from, err == nil && bytes.Equal(both[:end-from], both[end-from:])
+	return saved, saved.key == key
+}
+
+func (t *trials) errRepeated(path string, saved rowStart) error {
+	if t.node.Again == cutAgain {
+		return fmt.Errorf("the program has written the time %s to %s again, so the next launch cuts the saved record of that time", saved.label, path)
+	}
+	return errcode.New(errcode.Unsafe, "the program has resumed from the time %s, and written a second record of that time to %s; "+
+		"give --output-again cut if the new record replaces the saved one, or --output-again keep if both belong in the file", saved.label, path)
 }
 
 // begin follows the rewind. From then on, the launch's marks go on from the checkpoint's.
@@ -128,8 +135,8 @@ func (t *trials) judge() error {
 			t.end(path)
 			continue
 		}
-		if _, is := t.repeated(path, o.Bytes, t.node.lister.start); is {
-			return fmt.Errorf("the program has written the last saved record of %s again, so the next launch cuts that too; print its time with more digits", path)
+		if saved, is := t.repeated(path, o.Bytes, t.node.lister.start); is {
+			return t.errRepeated(path, saved)
 		}
 		var label string
 		_, err := t.node.eachRecord(path, o.Bytes, func(r rowStart) bool {

@@ -15,7 +15,7 @@ for step in range(int(open(f"r_{label}").read()) + 1 if label else 1, 253):
     if step == 160 and os.environ["KEDGE_LAUNCH"] == "1":
         os.system("sh ../await '2[.0]*'"); sys.exit(1)
 M
-run --watch 'r_{time}' --start-from none --check 'test -s "$1"' --output 'rows={time} ' -- python3 ../model.py >../said 2>&1; status=$?; cat ../said
+run --watch 'r_{time}' --start-from none --check 'test -s "$1"' --output 'rows={time} ' --output-again cut -- python3 ../model.py >../said 2>&1; status=$?; cat ../said
 [ $status != 124 ] || no_setup "timed out"
 [ $status != 0 ] && [ -z "$(steps durable)" ] && right "refused, with nothing saved"
 [ "$status $(cut -d' ' -f2 rows | xargs)" = "0 $(seq 1 50 252 | xargs)" ] && right "each row is there once"

@@ -14,7 +14,7 @@ while [ $time -lt 30 ]; do
   if [ $KEDGE_LAUNCH:$time = 1:21 ]; then sh ../await 3; exit 1; fi
 done
 SH
-run --watch 'state.{time}.dat' --start-from none --check 'test -s "$1"' --output 'log={time} ' -- sh ../model || no_setup "the job gave $?"
+run --watch 'state.{time}.dat' --start-from none --check 'test -s "$1"' --output 'log={time} ' --output-again keep -- sh ../model || no_setup "the job gave $?"
 control || grep -q '^15 resumed' log || no_setup "the job did not resume from the time 15"
 times=$(sed -n 's/ flux//p' log | xargs)
 [ "$times" = "$(seq 30 | xargs)" ] || wrong "status 0, and the log has the fluxes of the times $times"
