@@ -34,7 +34,6 @@ type cut struct {
 type cursor struct {
 	mark               // of the bytes before it
 	key, newest string // of the search, and of the last record passed
-	count       int    // of the records with that key
 	beside      beside
 }
 
@@ -85,8 +84,7 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 	var wrong error
 	var doubt unclearLine
 	var next string
-	usual, before, count := w.rhythms[path], at.newest, at.count
-	inReach, hasRecord := before <= usual.newest, at.newest != ""
+	before, hasRecord := at.newest, at.newest != ""
 	// A line that only looks like a later record is given away by those after it, so the search goes on to the end.
 	end, err := o.scan(io.NewSectionReader(f, 0, info.Size()), at.Bytes, func(r rowStart) bool {
 		offset, found, label, printed := r.offset, r.key, r.label, r.printed
@@ -98,20 +96,16 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 			hasRecord = offset >= known.launched
 		}
 		fell := found < before
-		if count++; found != before {
-			before, count, inReach = found, 1, before <= usual.newest
-		}
+		before = found
 		switch {
 		case offset < known.launched:
 		case len(found) != len(key):
 			wrong = errcode.New(errcode.Invalid, "%s has a record with the label %s, which is of another kind than the sets'; correct the mark %q", path, label, o.mark)
 		case found < max(at.newest, w.lister.start), c.Proven && found <= key, fell && (w.LostNodes || at.newest == ""):
 			wrong = errDisorder(w.LostNodes, "the records of %s fall back to %s at byte %d; %s, or narrow the mark %q", path, label, offset, resumeAdvice, o.mark)
-		case inReach && count > cmp.Or(usual.records, count):
-			wrong = errDisorder(w.LostNodes, "%s has more records of %s than of earlier labels", path, label)
 		case found <= key:
 			at.beside.pass(printed, found == at.newest)
-			at.newest, at.count = found, count
+			at.newest = found
 		}
 		if found > key && !c.Proven {
 			c.Offset, c.Proven, next = offset, true, printed
@@ -168,15 +162,10 @@ func (s *Session) lengths(ctx context.Context, c set, writtenNs int64) (lengths 
 	if len(s.output) == 0 {
 		return lengths, against, nil
 	}
-	series, err := s.beginSeries(ctx)
-	if err != nil {
-		return nil, against, err
-	}
-	reports, err := s.ask(ctx, func(int) order { return order{Verb: search, Key: c.key} })
+	reports, series, err := s.search(ctx, c.key)
 	if against = s.objections(reports); err != nil || against.why != "" {
 		return nil, against, err
 	}
-	series.note(reports)
 	var unproven []string
 	files := make([]int, len(s.output))
 	for node, r := range reports {

@@ -67,17 +67,16 @@ func (m mark) describes(path string) bool {
 	return err == nil && now.Bytes == m.Bytes && (now.Sum == m.Sum || m.Sum == 0)
 }
 
-// outputDirs returns the directories of the outputs in this node's care.
-func (w *watcher) outputDirs() (dirs []string) {
-	for _, o := range w.matcher.output {
+func (m matcher) outputDirs(wanted func(dir string) bool) (dirs []string) {
+	for _, o := range m.output {
 		dirs = append(dirs, o.dir)
 	}
-	return where(sorted(dirs), w.cares)
+	return where(sorted(dirs), wanted)
 }
 
 // listOutputs returns the outputs in this node's care.
 func (w *watcher) listOutputs() (paths []string, err error) {
-	for _, dir := range w.outputDirs() {
+	for _, dir := range w.matcher.outputDirs(w.cares) {
 		err = cmp.Or(err, walk(dir, func(path string, e fs.DirEntry) bool {
 			if !e.IsDir() && w.matcher.isOutput(path) {
 				paths = append(paths, path)
@@ -106,7 +105,7 @@ func (w *watcher) syncOutputs() error {
 		return nil
 	}
 	own, err := w.ownOutputs()
-	for _, path := range sorted(slices.AppendSeq(openForWriting(w.processes(), w.matcher.dirs(), w.matcher.isOutput), maps.Keys(own))) {
+	for _, path := range sorted(slices.AppendSeq(openForWriting(w.processes(), w.matcher.dirs(), w.matcher.isOutputsFile), maps.Keys(own))) {
 		if err := vfs.Sync(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("some of an output may be lost, so the job must go back to its checkpoint: %w", err)
 		}
@@ -118,7 +117,7 @@ func (w *watcher) syncOutputs() error {
 func (w *watcher) markAndKeep(key string, lengths map[string]int64) (against string, err error) {
 	if against, err = w.markOutputs(lengths); against != "" || err != nil {
 		return against, err
-	} else if err := w.rotations.look(); err != nil {
+	} else if err := cmp.Or(w.hiding.checkAdmitted(), w.rotations.look()); err != nil {
 		return "", err
 	} else if unkept := w.spares.cover(key, w.marks); unkept != nil {
 		against = unkept.Error() // there may be room for a later set
@@ -200,6 +199,7 @@ func (w *watcher) rewind(all marks) (notes []string, err error) {
 		if note, err = client.RewindOutput(path, client.OutputMark(m)); note != "" {
 			notes = append(notes, note)
 		}
+		w.rewound[path] = stampOf(path).Bytes
 	}
 	if errors.Is(err, client.ErrMismatch) {
 		err = errcode.New(errcode.Mismatch, "%w", err)

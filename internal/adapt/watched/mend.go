@@ -14,9 +14,6 @@ import (
 
 // restoreOutputs leaves the outputs in this node's care as they were at the marks. Their spares are then all of this launch.
 func (w *watcher) restoreOutputs(all marks, key string, covered func(path string) bool) (notes []string, err error) {
-	if w.LostNodes {
-		w.rhythms.note(w, all)
-	}
 	outputs, err := w.outputsWithPast(all)
 	var left []leftSpares
 	for i := 0; i < len(outputs) && err == nil; i++ {
@@ -45,7 +42,7 @@ func (w *watcher) restoreOutputs(all marks, key string, covered func(path string
 // outputsWithPast returns the outputs that are there, that have a mark, or that have had a spare.
 func (w *watcher) outputsWithPast(all marks) ([]string, error) {
 	paths, err := w.listOutputs()
-	for _, dir := range w.outputDirs() {
+	for _, dir := range w.matcher.outputDirs(w.cares) {
 		entries, _ := os.ReadDir(filepath.Join(dir, sparesName)) // there may be none
 		for _, e := range entries {
 			paths = append(paths, filepath.Join(dir, e.Name()))

@@ -135,7 +135,8 @@ func compilePattern(text string) (pattern, error) {
 
 // isOurs reports whether a name is one of those that Kedge keeps for itself.
 func isOurs(base string) bool {
-	return strings.HasPrefix(base, ".kedge-") || strings.HasPrefix(base, asidePrefix) || strings.HasSuffix(base, cutsSuffix)
+	return strings.HasPrefix(base, ".kedge-") || strings.HasPrefix(base, asidePrefix) || strings.HasPrefix(base, livePrefix) ||
+		strings.HasSuffix(base, cutsSuffix)
 }
 
 const cutsSuffix = ".kedge-cuts"

@@ -126,7 +126,7 @@ func (w *watcher) dropRestored() error {
 // awaitLeavers ends what is left of earlier launches on this node, and returns once no process here can write to the program's files.
 // A rank that was killed keeps its files for as long as a disk holds it, so it is given the time that a node is.
 func (w *watcher) awaitLeavers() error {
-	wanted := func(path string) bool { return w.matcher.isRestart(path) || w.matcher.isOutput(path) }
+	wanted := func(path string) bool { return w.matcher.isRestart(path) || w.matcher.isOutputsFile(path) }
 	w.endLeftovers()
 	began := time.Now()
 	for excused := began; ; time.Sleep(max(leaversEvery, time.Since(began)/4)) {

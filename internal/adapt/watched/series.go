@@ -2,6 +2,7 @@ package watched
 
 import (
 	"context"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,24 +17,39 @@ import (
 // span has the keys of an output's first and last records, or is empty.
 type span struct {
 	First, Last string // Last is left out if the file has a later record than the set
+	File        fileID
 	of          stamp
+}
+
+// fileID tells a file on every node, wherever that has mounted its directory.
+type fileID struct {
+	Name  string
+	Inode uint64
 }
 
 func (o output) isSeries() bool { return strings.ContainsAny(o.text, "*?") }
 
-// spanOf reads a file that does not change only once.
-func (w *watcher) spanOf(path string, c cut) span {
-	now, known := span{of: stampOf(path)}, w.spans[path]
-	real, _ := vfs.Real(path)
-	switch {
-	case !w.matcher.output[w.matcher.outputOf(path)].isSeries(), filepath.Base(real) != filepath.Base(path): // openOutputs would miss it
-		return span{}
-	case now.of == known.of && known.Last != "":
-		return known
-	case !c.Proven:
-		now.Last = w.lastRecord(path, c.Bytes).key
+// idOf takes a path that leads through no link. It has none unless its name could be an output's.
+func (m matcher) idOf(path string) (id fileID) {
+	name := filepath.Base(path)
+	if slices.ContainsFunc(m.output, func(o output) bool { return o.elements[0].MatchString(name) }) {
+		id = fileID{name, stampOf(path).Inode}
 	}
-	// A file that cannot be read is in no series.
+	return id
+}
+
+// spanOf reads a file that does not change only once. One that cannot be read is in no series.
+func (w *watcher) spanOf(path string, c cut) span {
+	if !w.matcher.output[w.matcher.outputOf(path)].isSeries() {
+		return span{}
+	} else if known := w.spans[path]; known.of == stampOf(path) && known.Last != "" {
+		return known
+	}
+	real, _ := vfs.Real(path)
+	now := span{File: w.matcher.idOf(real), of: stampOf(path)}
+	if !c.Proven {
+		now.Last = w.lastRecord(path, now.of.Bytes).key
+	}
 	_, _ = w.eachRecord(path, 0, func(r rowStart) bool {
 		now.First = r.key
 		return false
@@ -42,38 +58,55 @@ func (w *watcher) spanOf(path string, c cut) span {
 	return now
 }
 
-// openOutputs returns the names, without their directories, of what may be outputs that this node's processes can write to.
-func (w *watcher) openOutputs() (names []string) {
+// openOutputs returns those that this node's processes can write to.
+func (w *watcher) openOutputs() map[fileID]bool {
+	open := map[fileID]bool{}
 	for _, process := range w.processes() {
 		for _, path := range writable(process) {
-			if slices.ContainsFunc(w.matcher.output, func(o output) bool { return o.elements[0].MatchString(filepath.Base(path)) }) {
-				names = append(names, filepath.Base(path))
-			}
+			open[w.matcher.idOf(path)] = true
 		}
 	}
-	return sorted(names)
+	return open
+}
+
+// unfinishedOutputs returns those in this node's care that the program may add to, once it has been started.
+func (w *watcher) unfinishedOutputs() ([]string, error) {
+	paths, err := w.listOutputs()
+	all := newSeries(w.matcher)
+	for _, path := range paths {
+		all.goesOnTo(located{path: path}, w.spanOf(path, cut{}))
+	}
+	return where(paths, func(path string) bool { return !all.isFinished(located{path: path}, w.spans[path]) }), err
 }
 
 // series tells the finished files at one set.
 type series struct {
 	matcher
-	open   map[string]bool // by name, on any node
-	newest map[part]string // the highest first key among the files that have a later record
+	open   map[fileID]bool // on any node. A file with no ID may be.
+	newest map[part]string // the highest first key among the files that the program has gone on to
 }
 
-// beginSeries must come before the search, which then sees all that the closed files will get.
-func (s *Session) beginSeries(ctx context.Context) (all series, err error) {
-	all = series{s.matcher, map[string]bool{}, map[part]string{}}
-	if !slices.ContainsFunc(s.output, output.isSeries) {
-		return all, nil
+func newSeries(m matcher) series { return series{m, map[fileID]bool{{}: true}, map[part]string{}} }
+
+// search has the outputs searched for a set. It first asks which are open, so that it sees all that the others will get.
+func (s *Session) search(ctx context.Context, key string) (reports []report, all series, err error) {
+	if all = newSeries(s.matcher); slices.ContainsFunc(s.output, output.isSeries) {
+		reports, err = s.askAll(ctx, listOpen)
 	}
-	reports, err := s.askAll(ctx, listOpen)
 	for _, r := range reports {
-		for _, name := range r.Open {
-			all.open[name] = true
+		maps.Copy(all.open, r.Open)
+	}
+	if err == nil {
+		reports, err = s.ask(ctx, func(int) order { return order{Verb: search, Key: key} })
+	}
+	for node, r := range reports {
+		for path, at := range r.Cuts {
+			if at.Proven {
+				all.goesOnTo(located{node, path}, at.Span)
+			}
 		}
 	}
-	return all, err
+	return reports, all, err
 }
 
 func (all series) partOf(file located) part {
@@ -82,17 +115,11 @@ func (all series) partOf(file located) part {
 	return part{i, n.rank, file.node}
 }
 
-func (all series) note(searched []report) {
-	for node, r := range searched {
-		for path, at := range r.Cuts {
-			if p := all.partOf(located{node, path}); at.Proven {
-				all.newest[p] = max(all.newest[p], at.Span.First)
-			}
-		}
-	}
+func (all series) goesOnTo(file located, rows span) {
+	all.newest[all.partOf(file)] = max(all.newest[all.partOf(file)], rows.First)
 }
 
 func (all series) isFinished(file located, rows span) bool {
 	next := all.newest[all.partOf(file)]
-	return rows.First != "" && rows.Last != "" && rows.First < next && rows.Last <= next && !all.open[filepath.Base(file.path)]
+	return rows.First != "" && rows.Last != "" && rows.First < next && rows.Last <= next && !all.open[rows.File]
 }

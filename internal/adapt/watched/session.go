@@ -75,6 +75,7 @@ type Session struct {
 	ledger          ledger
 	fixed           fixed
 	bare            map[located]bareLines
+	hiding          hiding
 	toldPartial     bool
 	toldHeld        bool
 	behind, touched string           // as in a report
@@ -190,6 +191,7 @@ func (s *Session) hear(a arrival) error {
 // Leave has the start notes say that the launch has ended, but only if every node says in time that the program has gone.
 // The end of its launcher does not show that: ranks outlive one that is killed, or cut off from them.
 func (s *Session) Leave(told <-chan struct{}) {
+	defer s.endHiding()
 	if s.deafen(); s.step >= 0 { // a job that has saved has no notes
 		return
 	}
@@ -270,6 +272,9 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 		}
 	}
 	if err != nil {
+		return nil, err
+	}
+	if err := s.hideOutputs(ctx); err != nil {
 		return nil, err
 	}
 	samples, moved := s.sampleRestored(fetched), s.movedByNode()

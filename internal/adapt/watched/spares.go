@@ -46,6 +46,9 @@ var sparesName = fmt.Sprint(".kedge-spares-", os.Geteuid())
 // sparesDir lies beside the file that an output's name leads to.
 func sparesDir(output string) (string, error) {
 	real, err := vfs.Real(output)
+	if isHidden(real) {
+		real = filepath.Join(real, "../..", filepath.Base(output))
+	}
 	return filepath.Join(filepath.Dir(real), sparesName, filepath.Base(real)), err
 }
 

@@ -37,7 +37,7 @@ type watcher struct {
 	replaced   map[string]*rights.Holders // of the files that were in its way, since 0.5.0 saved none
 	given      map[identity]bool          // those of its files that are watched for a reader
 	first      []*firststart.Keeper       // of the start notes, until a set is saved
-	signing    chan struct{}              // is full while a watcher that leaves is ending those
+	signing    chan struct{}              // is full while a watcher that leaves is ending those, or its hiding
 	begunAnew  []string                   // the outputs that an earlier launch wrote over, while there is no checkpoint
 	brought    string                     // a restart file that the user has brought to any node, while there is none
 	movedAside []string                   // since the last report
@@ -49,7 +49,8 @@ type watcher struct {
 	verdicts   map[string]verdict  // by key
 	searches   map[string]searches // by output
 	spans      map[string]span     // by output
-	rhythms    rhythms             // by output, after the loss of a node
+	rewound    map[string]int64    // the outputs' sizes, as the restore has left them
+	hiding     hiding              // after the loss of a node
 	staged     staging
 	last       savedSet
 	marks      map[string]mark // of the outputs in this node's care, at the last set
@@ -74,7 +75,7 @@ type keeper interface {
 }
 
 func newWatcher() *watcher {
-	w := &watcher{news: make(chan struct{}, 1), signing: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}, rhythms: rhythms{}}
+	w := &watcher{news: make(chan struct{}, 1), signing: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}, rewound: map[string]int64{}}
 	w.connect = func(o client.Options) (keeper, error) { return client.Open(o) }
 	w.processes = func() []string { return processesOf(w.Run) }
 	w.rotations = rotations{node: w, held: map[string]*os.File{}, launched: map[uint64]mark{}}
@@ -139,6 +140,7 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 func (w *watcher) close() {
 	w.signing <- struct{}{}
 	w.leaveFirst()
+	_, _ = w.hiding.end(w.Rank == 0) // or the next launch does
 	<-w.signing
 	w.removeSigns()
 	w.readers.Close()
@@ -172,7 +174,9 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case begin:
 		return r, w.begin(o.Greeting)
 	case fetch:
-		return w.fetch()
+		if r, err = w.fetch(); err == nil {
+			r.Notes, err = w.revealEarlier(r.Sees)
+		}
 	case prepare:
 		return w.prepare(o)
 	case fill:
@@ -187,6 +191,8 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		return w.weigh(o.Key)
 	case settle:
 		return w.settle(o.Key, o.Certain)
+	case hide:
+		r.Notes, err = w.hideOutputs()
 	case observe:
 		for _, path := range o.Moved {
 			refreshName(path)

@@ -31,6 +31,7 @@ const (
 	publish               // give those files their names
 	weigh                 // with no checkpoint: describe a set that is there
 	settle                // and put aside what is later than the starting set
+	hide                  // after the loss of a node: keep its ranks from the outputs
 	observe               // start to watch
 	list                  // say which sets there are
 	recall                // say whether a restored file has been read
@@ -106,12 +107,12 @@ type report struct {
 	World   world             // list: until the launch has saved
 	Read    bool              // recall
 
-	Files   []slice        // weigh and the inspections: those in its care, whole
-	Checker string         // check: the one that ran
-	Open    []string       // listOpen
-	Cuts    map[string]cut // search: of the outputs in its care
-	Newest  string         // lookOut: a file
-	Age     time.Duration  // of its last change
+	Files   []slice         // weigh and the inspections: those in its care, whole
+	Checker string          // check: the one that ran
+	Open    map[fileID]bool // listOpen
+	Cuts    map[string]cut  // search: of the outputs in its care
+	Newest  string          // lookOut: a file
+	Age     time.Duration   // of its last change
 
 	Against string // why the set cannot be saved now
 	Kind    kind   // of that

@@ -140,7 +140,7 @@ func (r *rehearsal) leftOut(path string, t *take) bool {
 
 var (
 	cutEnding = regexp.MustCompile(`\.cut-\d+$`)
-	kedgesOwn = regexp.MustCompile(`\.kedge[-/]|kedge-aside-|(^|/)\.nfs[0-9a-f]+$`)
+	kedgesOwn = regexp.MustCompile(`\.kedge[-/]|kedge-(aside|live)-|(^|/)\.nfs[0-9a-f]+$`)
 )
 
 func (k checkpoint) against(twin checkpoint) (differences []difference) {

@@ -3,9 +3,9 @@
 # Wrong: the old program appends the second line of a record, which has no label, to the live output. The job ends with 0 and that line twice.
 # Right (promises 9 and 15): each line once, and status 0. With CONTROL=1 the node never thaws.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
-# Each host sees only its own processes, or the spare's watcher would kill those of the frozen one.
+# Each host has its own /dev/shm. It sees only its own processes, or the spare's watcher would kill those of the frozen one.
 for host in h1 h2 h3 h4; do
-  unshare --pid --fork --kill-child --mount-proc bash -c "touch ../$host.up; sleep infinity & wait" &
+  unshare --pid --fork --kill-child --mount-proc bash -c "mount -t tmpfs shm /dev/shm; touch ../$host.up; sleep infinity & wait" &
   await test -e ../$host.up; pgrep -P $! >../$host.pid
 done
 mv ../shell ../plain-shell
@@ -20,8 +20,10 @@ for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
     if os.environ["KEDGE_LAUNCH"] != "1" and step == 18: pause("../at-18", "../go-on")
     with open("history", "a") as f: print(step, "row", file=f)
     if (os.environ["KEDGE_LAUNCH"], step) == ("1", 17): pause("../at-17", "../at-18")
-    with open("history", "a") as f: print("flux", step, file=f)
-    if (os.environ["KEDGE_LAUNCH"], step) == ("1", 17): pause("../written", "../never")
+    try:
+        with open("history", "a") as f: print("flux", step, file=f)
+    finally:
+        if (os.environ["KEDGE_LAUNCH"], step) == ("1", 17): pause("../written", "../never")
     if step % 5 == 0:
         with open(f"restart.{step}", "w") as f: print(100 + step, file=f)
     time.sleep(0.1)

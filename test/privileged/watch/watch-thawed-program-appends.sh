@@ -4,9 +4,9 @@
 # or is ended for records that fall.
 # Right (promises 9 and 15): each step once, and status 0. With CONTROL=1 the node never thaws.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
-# Each host sees only its own processes, or the spare's watcher would kill those of the frozen one.
+# Each host has its own /dev/shm. It sees only its own processes, or the spare's watcher would kill those of the frozen one.
 for host in h1 h2 h3 h4; do
-  unshare --pid --fork --kill-child --mount-proc bash -c "touch ../$host.up; sleep infinity & wait" &
+  unshare --pid --fork --kill-child --mount-proc bash -c "mount -t tmpfs shm /dev/shm; touch ../$host.up; sleep infinity & wait" &
   await test -e ../$host.up; pgrep -P $! >../$host.pid
 done
 mv ../shell ../plain-shell
