@@ -157,9 +157,15 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 	if cutByRecords := w.StartFrom != noInput && hasNewInput; cutByRecords || !slices.Equal(before.Output, now.Output) {
 		return stale, nil
 	}
+	for output, old := range before.Marks {
+		byJob := !exists(output) || before.WriterOf(output, w.Turn) == firststart.Job
+		if old.Bytes > 0 && w.brought == "" && byJob && !old.describes(output) && hasSpare(output, old) {
+			now.Marks[output] = old
+		}
+	}
 	for output, m := range now.Marks {
 		old, existed := before.Marks[output]
-		replaced := existed && old.Bytes > 0 && !old.describes(output)
+		replaced := existed && old.Bytes > 0 && old != m && !old.describes(output)
 		if replaced && w.brought == "" && before.WriterOf(output, w.Turn) == firststart.Job {
 			now.Marks[output], w.begunAnew = old, append(w.begunAnew, output)
 		} else if replaced || old.Bytes == m.Bytes {

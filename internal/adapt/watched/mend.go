@@ -2,8 +2,6 @@ package watched
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -65,17 +63,14 @@ func (w *watcher) mend(output string, m mark) (l leftSpares, notes []string, err
 	} else if err := adoptOldSpares(output, l.dir); err != nil {
 		return l, nil, err
 	}
-	entries, err := os.ReadDir(l.dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	if !exists(l.dir) {
 		return leftSpares{}, nil, nil
-	} else if err = cmp.Or(checkOwn(filepath.Dir(l.dir)), err); err != nil {
+	}
+	paths, err := sparesIn(l.dir)
+	if err != nil {
 		return l, nil, err
 	}
-	var paths []string
-	for _, e := range entries {
-		paths = append(paths, filepath.Join(l.dir, e.Name()))
-	}
-	if w.saved != nil && m.Bytes > 0 && !m.describes(output) {
+	if m.Bytes > 0 && !m.describes(output) {
 		if i := slices.IndexFunc(paths, m.describes); i >= 0 {
 			notes, err = w.putSpareBack(paths[i], output)
 			paths = slices.Delete(paths, i, i+1)
@@ -92,6 +87,21 @@ func (w *watcher) mend(output string, m mark) (l leftSpares, notes []string, err
 	return l, notes, err
 }
 
+func sparesIn(dir string) (paths []string, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		paths = append(paths, filepath.Join(dir, e.Name()))
+	}
+	return paths, cmp.Or(checkOwn(filepath.Dir(dir)), err)
+}
+
+// hasSpare reports whether a restore could put an output's marked rows back.
+func hasSpare(output string, m mark) bool {
+	dir, _ := sparesDir(output)
+	paths, _ := sparesIn(dir)
+	return slices.ContainsFunc(paths, m.describes)
+}
+
 func (w *watcher) putSpareBack(path, output string) (notes []string, err error) {
 	real := besideSpares(filepath.Dir(path), filepath.Base(filepath.Dir(path)))
 	notes, err = w.moveAside(map[string][]string{"": where([]string{real}, exists)})
@@ -101,6 +111,7 @@ func (w *watcher) putSpareBack(path, output string) (notes []string, err error) 
 	if err != nil {
 		return notes, err
 	}
+	w.movedAside = append(w.movedAside, output)
 	return append(notes, "put back the saved rows of "+output+", which had been emptied, replaced or moved away"), nil
 }
 

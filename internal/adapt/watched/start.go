@@ -266,6 +266,11 @@ func (w *watcher) settle(key string, certain bool) (r report, err error) {
 		}
 	}
 	notes, err := w.rewind(marks)
+	for path := range sizes { // the program may pack these rows before its first set
+		if start, _, unread := markOf(path, stampOf(path).Bytes); err == nil && unread == nil {
+			err = w.spares.keep(path, "", start)
+		}
+	}
 	stale := map[string][]string{}
 	for _, dir := range w.lister.own {
 		err = cmp.Or(err, w.survey(dir, func(path string, n name, _ bool) bool {
