@@ -16,10 +16,15 @@ const othersRefreshed = 256
 func (s *Session) movedByNode() [][]string {
 	var unranked, ranked []string
 	ofRank := map[int][]string{}
-	for _, path := range where(s.moved, s.isShared) {
+	for _, path := range where(sorted(s.moved), s.isShared) {
 		n, _ := s.parse(path)
+		if i := s.outputOf(path); i >= 0 {
+			n, _ = s.output[i].match(path)
+		}
 		if rank, err := strconv.Atoi(n.rank); err == nil {
 			ranked, ofRank[rank] = append(ranked, path), append(ofRank[rank], path)
+		} else if s.isOutput(path) { // they may be many, and must not crowd a set's names out
+			ranked = append(ranked, path)
 		} else {
 			unranked = append(unranked, path)
 		}

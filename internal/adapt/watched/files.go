@@ -1,7 +1,6 @@
 package watched
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -31,16 +29,6 @@ func stampOf(path string) stamp {
 		return stamp{}
 	}
 	return stamp{stat.Ino, stat.Size, stat.Mtim.Nano()}
-}
-
-// bornNs is when a file was made, or else last changed.
-func bornNs(path string) int64 {
-	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &stat) != nil {
-		return time.Now().UnixNano()
-	}
-	made := cmp.Or(stat.Btime, stat.Mtime)
-	return time.Unix(made.Sec, int64(made.Nsec)).UnixNano()
 }
 
 // clockAt returns the time beside a sign, since a file server has a clock of its own.

@@ -202,7 +202,8 @@ func (w *watcher) revealEarlier(shared []string) (notes []string, err error) {
 // reveal puts each hidden file in the place of its link, whatever the program has renamed that to. Several may do so at once.
 func reveal(files string) (notes []string, err error) {
 	dir, gate := filepath.Dir(files), gateOf(files)
-	if !exists(files) {
+	entries, err := os.ReadDir(files)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	giveBack := func(link string) {
@@ -221,6 +222,9 @@ func reveal(files string) (notes []string, err error) {
 		}
 	}
 	giveBack(filepath.Join(files, nextLink))
+	for _, e := range entries { // before any copy of its link
+		giveBack(filepath.Join(dir, e.Name()))
+	}
 	unlisted := walk(dir, func(path string, e fs.DirEntry) bool {
 		if e.Type() == fs.ModeSymlink {
 			giveBack(path)

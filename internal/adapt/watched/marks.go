@@ -144,7 +144,7 @@ func (w *watcher) markOutputs(lengths map[string]int64) (against string, err err
 			return path + " has gone", nil
 		case known && uncuttable != nil && old.Bytes != bytes:
 			return "", uncuttable
-		case known && (old.Bytes <= bytes || bornNs(path) <= w.marked[path].ModifiedNs) && !old.describes(path): // a new file may get the number of a deleted one
+		case known && !old.describes(path):
 			return "", errRewritten(path)
 		case known && old.Bytes <= bytes:
 			r := w.recounts[path]
@@ -196,10 +196,14 @@ func (w *watcher) rewind(all marks) (notes []string, err error) {
 			break
 		}
 		var note string
+		before := stampOf(path)
 		if note, err = client.RewindOutput(path, client.OutputMark(m)); note != "" {
 			notes = append(notes, note)
 		}
-		w.rewound[path] = stampOf(path).Bytes
+		now := stampOf(path)
+		if w.rewound[path] = now.Bytes; now.Inode != before.Inode {
+			w.movedAside = append(w.movedAside, path)
+		}
 	}
 	if errors.Is(err, client.ErrMismatch) {
 		err = errcode.New(errcode.Mismatch, "%w", err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"slices"
 
@@ -31,6 +32,7 @@ func (r *rotations) look() (err error) {
 			delete(r.held, path)
 			err = cmp.Or(err, r.node.lister.list()) // a set may have come just before the move
 			r.keep(path, f)
+			delete(r.node.marked, path) // a new file may now get its inode's number
 			f.Close()
 		}
 	}
@@ -52,8 +54,7 @@ func (r *rotations) keep(output string, f *os.File) {
 	m, keys := r.node.matcher, slices.Sorted(maps.Keys(r.node.lister.sets))
 	c := &spare{lengths: map[string]int64{}}
 	var bytes, records int64
-	// On NFS, a file that another node has deleted cannot be read.
-	_, _ = m.output[m.outputOf(output)].scan(f, 0, func(row rowStart) bool {
+	_, unread := m.output[m.outputOf(output)].scan(f, 0, func(row rowStart) bool {
 		for ; len(keys) > 0 && keys[0] < row.key; keys = keys[1:] {
 			if records > 0 {
 				c.lengths[keys[0]], c.until, bytes = row.offset, keys[0], row.offset
@@ -62,6 +63,9 @@ func (r *rotations) keep(output string, f *os.File) {
 		records++
 		return len(keys) > 0
 	})
+	for i := 0; i < len(keys) && unread != nil; i++ { // as on NFS, if another node has deleted it
+		c.lengths[keys[i]], c.until, bytes = math.MaxInt64, keys[i], math.MaxInt64
+	}
 	opened := fmt.Sprint("/proc/self/fd/", f.Fd())
 	counted, _, _ := markOf(opened, bytes)
 	if isBack := counted.Bytes == bytes && counted.describes(output); bytes > 0 && !isBack && r.node.spares.add(output, c) == nil {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rights"
 	"halyard.example/kedge/internal/base/vfs"
@@ -80,19 +81,12 @@ func makeSparesDir(dir string) error {
 	return vfs.MakeDir(dir, private)
 }
 
-// checkOwn fails if another user has made a name first. A file system may give this user's files another owner.
+// checkOwn fails if another user has made one of Kedge's names first.
 func checkOwn(path string) error {
-	info, err := os.Lstat(path)
-	if err != nil || vfs.Owner(info) == os.Geteuid() {
-		return err
+	if client.IsStrangers(path) {
+		return errcode.New(errcode.Unsafe, "%s belongs to another user; have it removed", path)
 	}
-	if f, err := os.CreateTemp(filepath.Dir(path), scratchPrefix); err == nil {
-		own, err := f.Stat()
-		if _, _ = f.Close(), os.Remove(f.Name()); err == nil && vfs.Owner(own) == vfs.Owner(info) {
-			return nil
-		}
-	}
-	return errcode.New(errcode.Unsafe, "%s belongs to user %d, and not to this job's; have it removed", path, vfs.Owner(info))
+	return nil
 }
 
 // fill adds to a spare until it has the marked bytes of a file, and gives it that file's rights.
@@ -181,8 +175,9 @@ func (s *spares) cover(key string, present marks) error {
 		for _, c := range all {
 			if bytes, spans := c.lengths[key]; spans {
 				m, _, _ := markOf(c.path, bytes)
-				if moved[output] = m.further(c.path, &allowance); m.Bytes != bytes {
-					return fmt.Errorf("the program has moved or packed %s, and no copy of its rows could be made; make room beside it", output)
+				if moved[output] = m.further(c.path, &allowance); c.holds.Bytes < bytes || m.Bytes != bytes {
+					return fmt.Errorf("the program has moved or packed %s, and its rows could not be copied; "+
+						"make room beside it, or on NFS, have the job's first node pack it", output)
 				}
 			}
 		}

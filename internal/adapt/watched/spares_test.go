@@ -183,3 +183,18 @@ func TestASetIsNotSavedWithoutItsSpare(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, against, "keep a spare copy")
 }
+
+// On NFS, a file that another node has deleted cannot be read any more.
+func TestASetIsNotSavedIfItsMovedOutputCannotBeRead(t *testing.T) {
+	j := savedAtStep3(t)
+	j.advance()
+	j.advance()
+	require.NoError(t, j.w.rotations.held["log"].Close())
+	unreadable, err := os.OpenFile("log", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	j.w.rotations.held["log"] = unreadable
+	j.advance()
+	against, err := j.w.markAndKeep(stepKey(6), nil)
+	require.NoError(t, err)
+	require.Contains(t, against, "its rows could not be copied")
+}

@@ -5,10 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
@@ -25,10 +22,9 @@ type trials struct {
 // restoredOutput is such an output.
 type restoredOutput struct {
 	mark
-	first   string   // the label of the first record that was cut
+	first   rowStart // the first record that was cut
 	further []string // the keys of those after it
 	bare    bool     // its saved bytes have no record, so it may have been made after the set, and be made again
-	held    *os.File // so that no new file gets its inode's number
 }
 
 // note comes before the rewind, and notes the records that are about to be cut.
@@ -49,11 +45,10 @@ func (t *trials) note(all marks, key string) (err error) {
 		firstRecord, _ := t.node.eachRecord(path, 0, func(rowStart) bool { return false })
 		o.bare = m.Bytes > 0 && firstRecord >= m.Bytes
 		_, _ = t.node.eachRecord(path, m.Bytes, func(r rowStart) bool {
-			found, label := r.key, r.label
-			if found > key && o.first == "" {
-				o.first = label
-			} else if found > max(key, t.node.matcher.naming.key(o.first)) && !slices.Contains(o.further[max(len(o.further)-1, 0):], found) {
-				o.further = append(o.further, found)
+			if r.key > key && o.first.key == "" {
+				o.first = r
+			} else if r.key > max(key, o.first.key) && !slices.Contains(o.further[max(len(o.further)-1, 0):], r.key) {
+				o.further = append(o.further, r.key)
 			}
 			return len(o.further) < remembered
 		})
@@ -105,10 +100,7 @@ func (t *trials) begin(key string) (notes []string, err error) {
 			delete(t.restored, path)
 			continue
 		}
-		if o.held, err = os.OpenFile(path, unix.O_PATH, 0); err != nil {
-			return notes, err
-		}
-		t.restored[path], t.node.marks[path], t.node.marked[path] = o, o.mark, stampOf(path)
+		t.node.marks[path], t.node.marked[path] = o.mark, stampOf(path)
 		if err := t.node.spares.keep(path, key, o.mark); err != nil {
 			return notes, err
 		}
@@ -120,44 +112,37 @@ func (t *trials) begin(key string) (notes []string, err error) {
 func (t *trials) judge() error {
 	for _, path := range slices.Sorted(maps.Keys(t.restored)) {
 		o := t.restored[path]
-		if refresh(path); o.Bytes > 0 && stampOf(path) == t.node.marked[path] {
+		was, isSameFile := t.node.marked[path]
+		if refresh(path); isSameFile && stampOf(path) == was {
 			continue
 		} else if o.Bytes > 0 && !o.describes(path) {
-			if !o.bare && stampOf(path).Inode == t.node.marked[path].Inode {
+			if !o.bare && isSameFile && stampOf(path).Inode == was.Inode {
 				return errcode.New(errcode.Unsafe, "the program did not keep the saved rows of %s when it resumed, and the next launch puts them back; "+
 					"have it append to that file, or leave it out of --output", path)
 			}
-			// The program may have deleted the file as it opened it.
 			if c := t.node.spares.current(path); c != nil {
-				c.lasting = true
+				c.lasting = true // the program may have deleted the file as it opened it
 			}
 			delete(t.node.marks, path)
-			t.end(path)
+			delete(t.restored, path)
 			continue
 		}
 		if saved, is := t.repeated(path, o.Bytes, t.node.lister.start); is {
 			return t.errRepeated(path, saved)
 		}
-		var label string
+		var next rowStart
 		_, err := t.node.eachRecord(path, o.Bytes, func(r rowStart) bool {
-			if r.key > t.node.lister.start {
-				label = r.label
-			}
-			return label == ""
+			next = r
+			return r.key <= t.node.lister.start
 		})
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
-		} else if slices.Contains(o.further, t.node.matcher.naming.key(label)) {
+		} else if slices.Contains(o.further, next.key) {
 			return errDisorder(t.node.LostNodes, "the restore cut %s at its record of %s, but the program went on with that of %s, and the rows between are now only in a cut; "+
-				"have the mark match a label in the sets' units, or run again if you have made it write less often", path, o.first, label)
-		} else if label != "" {
-			t.end(path)
+				"have the mark match a label in the sets' units, or run again if you have made it write less often", path, o.first.label, next.label)
+		} else if next.key > t.node.lister.start {
+			delete(t.restored, path)
 		}
 	}
 	return nil
-}
-
-func (t *trials) end(path string) {
-	t.restored[path].held.Close()
-	delete(t.restored, path)
 }
