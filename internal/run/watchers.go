@@ -62,7 +62,8 @@ func (s *site) launchWatched(p supervisor.Plan, env []string) *process.Job {
 		// A child gets its parent-death signal when the thread that started it ends.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		w := &watchers{Job: process.New(process.Options{Gentle: true, Orphaned: s.slurm.Adopter()})}
+		// At SIGTERM, srun would kill the watchers before they have given hidden outputs their names back.
+		w := &watchers{Job: process.New(process.Options{Gentle: true, Trusted: lostNodes && s.inSlurm(), Orphaned: s.slurm.Adopter()})}
 		defer w.stop()
 		e := s.runWatched(ctx, w, p, env, lostNodes)
 		// A relaunch need not wait for watchers that only read. With a node lost, they take seconds to end.

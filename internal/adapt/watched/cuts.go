@@ -80,7 +80,7 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 		known = searches{w.rotations.launchedAs(path), map[string]cursor{}}
 		w.searches[path] = known
 	}
-	at, o := known.from(path, key), w.matcher.output[w.matcher.outputOf(path)]
+	at, o := known.from(path, key), fileOf(w.matcher, path)
 	var wrong error
 	var doubt unclearLine
 	var next string
@@ -147,7 +147,7 @@ func (w *watcher) findCuts(key string) (r report, err error) {
 		if code := errcode.CodeOf(err); err != nil && (code == errcode.Invalid || code == errcode.Unsafe || errors.Is(err, errIntruder)) {
 			return r, err
 		} else if err == nil {
-			c.Span = w.spanOf(path, c)
+			c.Span = w.spans.of(w.matcher, path, c.Proven)
 			r.Cuts[path] = c
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			r.Against = err.Error()
@@ -162,7 +162,7 @@ func (s *Session) lengths(ctx context.Context, c set, writtenNs int64) (lengths 
 	if len(s.output) == 0 {
 		return lengths, against, nil
 	}
-	reports, series, err := s.search(ctx, c.key)
+	reports, series, err := searchOutputs(ctx, s, c.key)
 	if against = s.objections(reports); err != nil || against.why != "" {
 		return nil, against, err
 	}

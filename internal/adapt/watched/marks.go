@@ -67,18 +67,11 @@ func (m mark) describes(path string) bool {
 	return err == nil && now.Bytes == m.Bytes && (now.Sum == m.Sum || m.Sum == 0)
 }
 
-func (m matcher) outputDirs(wanted func(dir string) bool) (dirs []string) {
-	for _, o := range m.output {
-		dirs = append(dirs, o.dir)
-	}
-	return where(sorted(dirs), wanted)
-}
-
-// listOutputs returns the outputs in this node's care.
-func (w *watcher) listOutputs() (paths []string, err error) {
-	for _, dir := range w.matcher.outputDirs(w.cares) {
+// listOutputs returns the outputs in the wanted directories.
+func listOutputs(m matcher, wanted func(dir string) bool) (paths []string, err error) {
+	for _, dir := range where(m.output.dirs(), wanted) {
 		err = cmp.Or(err, walk(dir, func(path string, e fs.DirEntry) bool {
-			if !e.IsDir() && w.matcher.isOutput(path) {
+			if !e.IsDir() && m.isOutput(path) {
 				paths = append(paths, path)
 			}
 			return false
@@ -87,9 +80,9 @@ func (w *watcher) listOutputs() (paths []string, err error) {
 	return paths, err
 }
 
-// ownOutputs returns their sizes.
+// ownOutputs returns the sizes of the outputs in this node's care.
 func (w *watcher) ownOutputs() (sizes map[string]int64, err error) {
-	paths, err := w.listOutputs()
+	paths, err := listOutputs(w.matcher, w.cares)
 	sizes = map[string]int64{}
 	for _, path := range paths {
 		refresh(path)
@@ -105,24 +98,13 @@ func (w *watcher) syncOutputs() error {
 		return nil
 	}
 	own, err := w.ownOutputs()
-	for _, path := range sorted(slices.AppendSeq(openForWriting(w.processes(), w.matcher.dirs(), w.matcher.isOutputsFile), maps.Keys(own))) {
+	isOutput := func(path string) bool { return w.matcher.isOutput(unhidden(path)) }
+	for _, path := range sorted(slices.AppendSeq(openForWriting(w.processes(), w.matcher.dirs(), isOutput), maps.Keys(own))) {
 		if err := vfs.Sync(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("some of an output may be lost, so the job must go back to its checkpoint: %w", err)
 		}
 	}
 	return err
-}
-
-// markAndKeep settles the marks that the set is saved with, and has their rows in spares.
-func (w *watcher) markAndKeep(key string, lengths map[string]int64) (against string, err error) {
-	if against, err = w.markOutputs(lengths); against != "" || err != nil {
-		return against, err
-	} else if err := cmp.Or(w.hiding.checkAdmitted(), w.rotations.look()); err != nil {
-		return "", err
-	} else if unkept := w.spares.cover(key, w.marks); unkept != nil {
-		against = unkept.Error() // there may be room for a later set
-	}
-	return against, nil
 }
 
 // markOutputs also refuses a file whose earlier bytes have changed since the last set.
@@ -162,27 +144,6 @@ func (w *watcher) markOutputs(lengths map[string]int64) (against string, err err
 	}
 	w.marks, w.marked, w.recounts = marks, stamps, recounts
 	return "", nil
-}
-
-// markOthers adds a mark for each output in this node's care that has none. It did not exist at the set, if covered says
-// that it was looked for then. Otherwise its records say where to cut.
-func (w *watcher) markOthers(all marks, key string, covered func(path string) bool) error {
-	present, err := w.ownOutputs()
-	for path := range present {
-		if _, known := all[path]; known || err != nil {
-			continue
-		} else if covered(path) {
-			all[path] = mark{Bytes: client.NoOutput}
-			continue
-		}
-		offset, label, unread := w.laterRecord(path, key, 0)
-		if err = unread; label != "" && len(w.matcher.naming.key(label)) != len(key) {
-			err = errcode.New(errcode.Invalid, "%s has a record with the label %s, which is of another kind than the sets'; correct its mark", path, label)
-		} else if label != "" {
-			all[path], _, err = markOf(path, offset)
-		}
-	}
-	return err
 }
 
 // rewind brings the outputs back to their marks.

@@ -64,7 +64,7 @@ func (p pattern) example() string {
 type matcher struct {
 	restart []pattern // those of --watch, and then that of --done
 	watches int       // how many are of --watch
-	output  []output
+	output  outputs
 	naming  naming
 }
 
@@ -249,8 +249,5 @@ func (m matcher) dirs() (dirs []string) {
 	for _, p := range m.restart {
 		dirs = append(dirs, p.dir)
 	}
-	for _, o := range m.output {
-		dirs = append(dirs, o.dir)
-	}
-	return sorted(dirs)
+	return sorted(append(dirs, m.output.dirs()...))
 }

@@ -126,7 +126,7 @@ func (w *watcher) dropRestored() error {
 // awaitLeavers ends what is left of earlier launches on this node, and returns once no process here can write to the program's files.
 // A rank that was killed keeps its files for as long as a disk holds it, so it is given the time that a node is.
 func (w *watcher) awaitLeavers() error {
-	wanted := func(path string) bool { return w.matcher.isRestart(path) || w.matcher.isOutputsFile(path) }
+	wanted := func(path string) bool { return w.matcher.isRestart(path) || w.matcher.isOutput(unhidden(path)) }
 	w.endLeftovers()
 	began := time.Now()
 	for excused := began; ; time.Sleep(max(leaversEvery, time.Since(began)/4)) {
@@ -177,7 +177,9 @@ func (w *watcher) prepare(o order) (r report, err error) {
 		}
 	}
 	// This may refuse, and should do so before a restart file has moved.
-	if r.Notes, err = w.restoreOutputs(marks, key, covered); err != nil {
+	outputs := mender{node: w, marks: marks}
+	err = outputs.restore(key, covered)
+	if r.Notes = outputs.notes; err != nil {
 		return r, err
 	}
 	w.replaced = map[string]*rights.Holders{}

@@ -3,9 +3,7 @@ package watched
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -23,6 +21,16 @@ type output struct {
 	by       naming           // that of the sets
 	loneTime bool             // the mark is a time and a blank
 	lines    []*regexp.Regexp // of the mark
+}
+
+// outputs are all the patterns of --output.
+type outputs []output
+
+func (all outputs) dirs() (dirs []string) {
+	for _, o := range all {
+		dirs = append(dirs, o.dir)
+	}
+	return sorted(dirs)
 }
 
 // restOfNumber keeps a mark that ends with {step} from taking 1.5e+01 for step 1.
@@ -105,24 +113,6 @@ type rowStart struct {
 	unclear             bool // it may be a legend's line instead
 }
 
-// unclearLine is the lowest such line after a set's last record that, as a record, would be later than the set.
-type unclearLine struct{ key, label string }
-
-// pass takes the lines up to the first clear record after the set. One with a lower label shows that the line was no record.
-func (u *unclearLine) pass(r rowStart, setKey string) {
-	isLower := u.key == "" || r.key < u.key
-	if r.unclear && isLower && r.key > setKey {
-		*u = unclearLine{r.key, r.label}
-	} else if !r.unclear && isLower {
-		*u = unclearLine{}
-	}
-}
-
-func (u unclearLine) advice(path string) string {
-	return fmt.Sprintf("%s has a line that begins with %q, which may be a record or a legend; if it is a record, give the mark '{time} ?', "+
-		"and otherwise have the legend's lines begin with #", path, u.label)
-}
-
 // scan visits the records from a line's offset on, until visit returns false. It returns the offset of that record. If it comes
 // to the end instead, it returns the offset of what may yet become a record: an unfinished line, or a mark's first lines.
 func (o output) scan(f io.ReaderAt, offset int64, visit func(rowStart) bool) (end int64, err error) {
@@ -156,52 +146,6 @@ func (o output) scan(f io.ReaderAt, offset int64, visit func(rowStart) bool) (en
 		}
 		marks, offset = going, offset+length
 	}
-}
-
-// scanFile is scan for an output's name.
-func (w *watcher) scanFile(path string, from int64, visit func(rowStart) bool) (end int64, err error) {
-	f, _, err := open(path)
-	if err != nil {
-		return 0, fmt.Errorf("read an output: %w", err)
-	}
-	defer f.Close()
-	return w.matcher.output[w.matcher.outputOf(path)].scan(f, from, visit)
-}
-
-// eachRecord leaves out the unclear lines.
-func (w *watcher) eachRecord(path string, from int64, visit func(rowStart) bool) (end int64, err error) {
-	return w.scanFile(path, from, func(r rowStart) bool { return r.unclear || visit(r) })
-}
-
-// laterRecord finds where a restore cuts an output that has no mark, which is at its first record after a set.
-// With no set, only records up to 0 belong to the start.
-func (w *watcher) laterRecord(path, key string, from int64) (offset int64, label string, err error) {
-	key = cmp.Or(key, w.matcher.naming.key("0"))
-	var doubt unclearLine
-	offset, err = w.scanFile(path, from, func(r rowStart) bool {
-		if doubt.pass(r, key); !r.unclear && (r.key > key || len(r.key) != len(key)) {
-			label = r.label
-		}
-		return label == ""
-	})
-	if err == nil && doubt.key != "" {
-		err = errcode.New(errcode.Unsafe, "it is not known where to cut an output, since %s", doubt.advice(path))
-	}
-	return offset, label, err
-}
-
-// lastRecord finds the last record or unclear line that begins in an output's first bytes. It has no key if there is none, or the file cannot be read.
-func (w *watcher) lastRecord(path string, bytes int64) (last rowStart) {
-	for from, back := bytes, int64(markedBytes); last.key == "" && from > 0; back *= 8 {
-		from = max(bytes-back, 0)
-		_, _ = w.scanFile(path, from, func(r rowStart) bool {
-			if inMidLine := r.offset == from && from > 0; !inMidLine && r.offset < bytes {
-				last = r
-			}
-			return r.offset < bytes
-		})
-	}
-	return last
 }
 
 // labelOf takes a label's text, and perhaps the rest of its number. It also returns the two together.

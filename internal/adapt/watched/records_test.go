@@ -92,7 +92,7 @@ func TestARestoreFailsAtAnUnclearLine(t *testing.T) {
 		"1.75 Oslo\n2. Oslo\n",
 	} {
 		require.NoError(t, os.WriteFile("log", []byte(strings.Replace(text, "|", "", 1)), 0o600))
-		offset, _, err := w.laterRecord("log", byTime.key("1.75"), 0)
+		offset, _, err := fileOf(w.matcher, "log").laterRecord(byTime.key("1.75"))
 		if cut := strings.Index(text, "|"); cut < 0 {
 			require.ErrorContains(t, err, `begins with "2."`, text)
 		} else {

@@ -38,7 +38,7 @@ func (r *rotations) look() (err error) {
 	}
 	var limit unix.Rlimit
 	err = cmp.Or(err, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
-	paths, _ := r.node.listOutputs() // a save reports what cannot be read
+	paths, _ := listOutputs(r.node.matcher, r.node.cares) // a save reports what cannot be read
 	for _, path := range paths {
 		if r.held[path] == nil && uint64(len(r.held)) < limit.Cur/2 {
 			if f, _, err := open(path); err == nil {
@@ -49,12 +49,22 @@ func (r *rotations) look() (err error) {
 	return err
 }
 
+// cover follows the marking of a set's outputs, and has their rows in spares.
+func (r *rotations) cover(key string) (against string, err error) {
+	if err := cmp.Or(r.node.hiding.checkAdmitted(), r.look()); err != nil {
+		return "", err
+	} else if unkept := r.node.spares.cover(key, r.node.marks); unkept != nil {
+		against = unkept.Error() // there may be room for a later set
+	}
+	return against, nil
+}
+
 // keep copies what the unsaved sets count of a file that has left its name. If that fails, none of them is saved.
 func (r *rotations) keep(output string, f *os.File) {
 	m, keys := r.node.matcher, slices.Sorted(maps.Keys(r.node.lister.sets))
 	c := &spare{lengths: map[string]int64{}}
 	var bytes, records int64
-	_, unread := m.output[m.outputOf(output)].scan(f, 0, func(row rowStart) bool {
+	_, unread := fileOf(m, output).scan(f, 0, func(row rowStart) bool {
 		for ; len(keys) > 0 && keys[0] < row.key; keys = keys[1:] {
 			if records > 0 {
 				c.lengths[keys[0]], c.until, bytes = row.offset, keys[0], row.offset

@@ -18,7 +18,7 @@ import (
 type span struct {
 	First, Last string // Last is left out if the file has a later record than the set
 	File        fileID
-	of          stamp
+	read        stamp
 }
 
 // fileID tells a file on every node, wherever that has mounted its directory.
@@ -30,66 +30,66 @@ type fileID struct {
 func (o output) isSeries() bool { return strings.ContainsAny(o.text, "*?") }
 
 // idOf takes a path that leads through no link. It has none unless its name could be an output's.
-func (m matcher) idOf(path string) (id fileID) {
+func (all outputs) idOf(path string) (id fileID) {
 	name := filepath.Base(path)
-	if slices.ContainsFunc(m.output, func(o output) bool { return o.elements[0].MatchString(name) }) {
+	if slices.ContainsFunc(all, func(o output) bool { return o.elements[0].MatchString(name) }) {
 		id = fileID{name, stampOf(path).Inode}
 	}
 	return id
 }
 
-// spanOf reads a file that does not change only once. One that cannot be read is in no series.
-func (w *watcher) spanOf(path string, c cut) span {
-	if !w.matcher.output[w.matcher.outputOf(path)].isSeries() {
-		return span{}
-	} else if known := w.spans[path]; known.of == stampOf(path) && known.Last != "" {
-		return known
-	}
-	real, _ := vfs.Real(path)
-	now := span{File: w.matcher.idOf(real), of: stampOf(path)}
-	if !c.Proven {
-		now.Last = w.lastRecord(path, now.of.Bytes).key
-	}
-	_, _ = w.eachRecord(path, 0, func(r rowStart) bool {
-		now.First = r.key
-		return false
-	})
-	w.spans[path] = now
-	return now
-}
-
-// openOutputs returns those that this node's processes can write to.
-func (w *watcher) openOutputs() map[fileID]bool {
+// openBy returns the files that some of the processes can write to.
+func (all outputs) openBy(processes []string) map[fileID]bool {
 	open := map[fileID]bool{}
-	for _, process := range w.processes() {
+	for _, process := range processes {
 		for _, path := range writable(process) {
-			open[w.matcher.idOf(path)] = true
+			open[all.idOf(path)] = true
 		}
 	}
 	return open
 }
 
-// unfinishedOutputs returns those in this node's care that the program may add to, once it has been started.
-func (w *watcher) unfinishedOutputs() ([]string, error) {
-	paths, err := w.listOutputs()
-	all := newSeries(w.matcher)
-	for _, path := range paths {
-		all.goesOnTo(located{path: path}, w.spanOf(path, cut{}))
+// spans keeps a file that does not change from being read twice.
+type spans map[string]span
+
+// of leaves a file that cannot be read out of its series.
+func (known spans) of(m matcher, path string, hasLater bool) span {
+	file, now := fileOf(m, path), span{read: stampOf(path)}
+	if was := known[path]; !file.isSeries() || was.read == now.read && was.Last != "" {
+		return was
 	}
-	return where(paths, func(path string) bool { return !all.isFinished(located{path: path}, w.spans[path]) }), err
+	real, _ := vfs.Real(path)
+	if now.File = m.output.idOf(real); !hasLater {
+		now.Last = file.lastRecord(now.read.Bytes).key
+	}
+	_, _ = file.eachRecord(0, func(r rowStart) bool {
+		now.First = r.key
+		return false
+	})
+	known[path] = now
+	return now
+}
+
+// unfinished returns the outputs that a program which is about to start may add to.
+func (known spans) unfinished(m matcher, sizes map[string]int64) []string {
+	all := newSeries(m)
+	for path := range sizes {
+		all.goesOnTo(located{path: path}, known.of(m, path, false))
+	}
+	return where(slices.Sorted(maps.Keys(sizes)), func(path string) bool { return !all.isFinished(located{path: path}, known[path]) })
 }
 
 // series tells the finished files at one set.
 type series struct {
-	matcher
-	open   map[fileID]bool // on any node. A file with no ID may be.
-	newest map[part]string // the highest first key among the files that the program has gone on to
+	matcher matcher
+	open    map[fileID]bool // on any node. A file with no ID may be.
+	newest  map[part]string // the highest first key among the files that the program has gone on to
 }
 
 func newSeries(m matcher) series { return series{m, map[fileID]bool{{}: true}, map[part]string{}} }
 
-// search has the outputs searched for a set. It first asks which are open, so that it sees all that the others will get.
-func (s *Session) search(ctx context.Context, key string) (reports []report, all series, err error) {
+// searchOutputs has the outputs searched for a set. It first asks which are open, so that it sees all that the others will get.
+func searchOutputs(ctx context.Context, s *Session, key string) (reports []report, all series, err error) {
 	if all = newSeries(s.matcher); slices.ContainsFunc(s.output, output.isSeries) {
 		reports, err = s.askAll(ctx, listOpen)
 	}
@@ -110,8 +110,8 @@ func (s *Session) search(ctx context.Context, key string) (reports []report, all
 }
 
 func (all series) partOf(file located) part {
-	i := all.outputOf(file.path)
-	n, _ := all.output[i].match(file.path)
+	i := all.matcher.outputOf(file.path)
+	n, _ := all.matcher.output[i].match(file.path)
 	return part{i, n.rank, file.node}
 }
 

@@ -191,7 +191,7 @@ func (s *Session) hear(a arrival) error {
 // Leave has the start notes say that the launch has ended, but only if every node says in time that the program has gone.
 // The end of its launcher does not show that: ranks outlive one that is killed, or cut off from them.
 func (s *Session) Leave(told <-chan struct{}) {
-	defer s.endHiding()
+	defer s.hiding.endInTime(s.Say)
 	if s.deafen(); s.step >= 0 { // a job that has saved has no notes
 		return
 	}
@@ -274,8 +274,12 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.hideOutputs(ctx); err != nil {
-		return nil, err
+	if s.LostNodes && len(s.output) > 0 {
+		s.hiding = newHiding(s.Run, s.matcher, s.shared)
+		_, err := s.askAll(ctx, hide)
+		if err = cmp.Or(err, s.hiding.admit()); err != nil { // the job's script may run where no watcher does
+			return nil, err
+		}
 	}
 	samples, moved := s.sampleRestored(fetched), s.movedByNode()
 	observing, err := s.ask(ctx, func(i int) order { return order{Verb: observe, Key: floor, Paths: samples[i], Moved: moved[i]} })

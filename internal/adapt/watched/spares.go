@@ -47,8 +47,8 @@ var sparesName = fmt.Sprint(".kedge-spares-", os.Geteuid())
 // sparesDir lies beside the file that an output's name leads to.
 func sparesDir(output string) (string, error) {
 	real, err := vfs.Real(output)
-	if isHidden(real) {
-		real = filepath.Join(real, "../..", filepath.Base(output))
+	if unhidden(real) != real {
+		real = filepath.Join(unhidden(real), "..", filepath.Base(output))
 	}
 	return filepath.Join(filepath.Dir(real), sparesName, filepath.Base(real)), err
 }
@@ -60,6 +60,21 @@ func besideSpares(dir, name string) string { return filepath.Join(dir, "../..", 
 func inArchive(dir string) bool { return unix.Access(besideSpares(dir, "."), unix.W_OK) != nil }
 
 func removeIfEmpty(dir string) { _, _ = os.Remove(dir), os.Remove(filepath.Dir(dir)) }
+
+func sparesIn(dir string) (paths []string, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		paths = append(paths, filepath.Join(dir, e.Name()))
+	}
+	return paths, cmp.Or(checkOwn(filepath.Dir(dir)), err)
+}
+
+// hasSpare reports whether a restore could put an output's marked rows back.
+func hasSpare(output string, m mark) bool {
+	dir, _ := sparesDir(output)
+	paths, _ := sparesIn(dir)
+	return slices.ContainsFunc(paths, m.describes)
+}
 
 // add gives a new spare its path.
 func (s *spares) add(output string, c *spare) error {

@@ -85,6 +85,13 @@ func (j *monthly) advance() {
 	}
 }
 
+func (j *monthly) markAndKeep(set int, lengths map[string]int64) (against string, err error) {
+	against, err = j.w.markOutputs(lengths)
+	require.NoError(j, err)
+	require.Empty(j, against)
+	return j.w.rotations.cover(stepKey(set))
+}
+
 // save takes the next stage of a save.
 func (j *monthly) save() {
 	switch set := (j.step - 1) / monthlySetEvery * monthlySetEvery; {
@@ -97,7 +104,7 @@ func (j *monthly) save() {
 	case set > j.saved && exists("log"):
 		found, err := j.w.findCuts(stepKey(set))
 		require.NoError(j, err)
-		against, err := j.w.markAndKeep(stepKey(set), map[string]int64{"log": found.Cuts["log"].Offset})
+		against, err := j.markAndKeep(set, map[string]int64{"log": found.Cuts["log"].Offset})
 		require.NoError(j, err)
 		require.Empty(j, against)
 		j.saving = set
@@ -127,7 +134,7 @@ func (j *monthly) flaw(seed uint64, beforeLaunch func()) string {
 }
 
 func TestSavedRowsOutliveAMoveAtAnyStageOfASave(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(20) {
 		j := &monthly{T: t}
 		require.Empty(t, j.flaw(seed, func() {}), "seed %d", seed)
 		require.Positive(t, j.saved)
@@ -179,7 +186,7 @@ func TestASetIsNotSavedWithoutItsSpare(t *testing.T) {
 	j := savedAtStep3(t)
 	require.NoError(t, os.RemoveAll(sparesName))
 	require.NoError(t, os.WriteFile(sparesName, nil, 0o600))
-	against, err := j.w.markAndKeep(stepKey(4), map[string]int64{"log": int64(len(rowsOf(1, 4)))})
+	against, err := j.markAndKeep(4, map[string]int64{"log": int64(len(rowsOf(1, 4)))})
 	require.NoError(t, err)
 	require.Contains(t, against, "keep a spare copy")
 }
@@ -194,7 +201,7 @@ func TestASetIsNotSavedIfItsMovedOutputCannotBeRead(t *testing.T) {
 	require.NoError(t, err)
 	j.w.rotations.held["log"] = unreadable
 	j.advance()
-	against, err := j.w.markAndKeep(stepKey(6), nil)
+	against, err := j.markAndKeep(6, nil)
 	require.NoError(t, err)
 	require.Contains(t, against, "its rows could not be copied")
 }

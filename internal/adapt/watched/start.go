@@ -254,7 +254,7 @@ func (w *watcher) settle(key string, certain bool) (r report, err error) {
 		if bytes == 0 {
 			continue
 		}
-		offset, label, err := w.laterRecord(path, key, 0)
+		offset, label, err := fileOf(w.matcher, path).laterRecord(key)
 		if err == nil && label != "" && (certain || slices.Contains(w.begunAnew, path)) {
 			marks[path], _, err = markOf(path, offset)
 		} else if err == nil && label != "" {

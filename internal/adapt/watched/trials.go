@@ -42,9 +42,9 @@ func (t *trials) note(all marks, key string) (err error) {
 			all[path] = o.mark
 		}
 		// The rewind reports a file that cannot be read.
-		firstRecord, _ := t.node.eachRecord(path, 0, func(rowStart) bool { return false })
+		firstRecord, _ := fileOf(t.node.matcher, path).eachRecord(0, func(rowStart) bool { return false })
 		o.bare = m.Bytes > 0 && firstRecord >= m.Bytes
-		_, _ = t.node.eachRecord(path, m.Bytes, func(r rowStart) bool {
+		_, _ = fileOf(t.node.matcher, path).eachRecord(m.Bytes, func(r rowStart) bool {
 			if r.key > key && o.first.key == "" {
 				o.first = r
 			} else if r.key > max(key, o.first.key) && !slices.Contains(o.further[max(len(o.further)-1, 0):], r.key) {
@@ -70,12 +70,12 @@ func (t *trials) repeated(path string, end int64, key string) (saved rowStart, i
 		return saved, false
 	}
 	// The callers report a file that cannot be read.
-	_, _ = t.node.scanFile(path, end, func(r rowStart) bool {
+	_, _ = fileOf(t.node.matcher, path).scanFile(end, func(r rowStart) bool {
 		is = r.key == key
 		return !is && (r.unclear || r.key < key)
 	})
 	if is {
-		saved = t.node.lastRecord(path, end)
+		saved = fileOf(t.node.matcher, path).lastRecord(end)
 	}
 	return saved, saved.key == key
 }
@@ -131,7 +131,7 @@ func (t *trials) judge() error {
 			return t.errRepeated(path, saved)
 		}
 		var next rowStart
-		_, err := t.node.eachRecord(path, o.Bytes, func(r rowStart) bool {
+		_, err := fileOf(t.node.matcher, path).eachRecord(o.Bytes, func(r rowStart) bool {
 			next = r
 			return r.key <= t.node.lister.start
 		})

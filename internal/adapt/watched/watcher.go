@@ -48,9 +48,9 @@ type watcher struct {
 	inspected  inspection
 	verdicts   map[string]verdict  // by key
 	searches   map[string]searches // by output
-	spans      map[string]span     // by output
-	rewound    map[string]int64    // the outputs' sizes, as the restore has left them
-	hiding     hiding              // after the loss of a node
+	spans      spans
+	rewound    map[string]int64 // the outputs' sizes, as the restore has left them
+	hiding     hiding           // after the loss of a node
 	staged     staging
 	last       savedSet
 	marks      map[string]mark // of the outputs in this node's care, at the last set
@@ -79,7 +79,7 @@ func newWatcher() *watcher {
 	w.connect = func(o client.Options) (keeper, error) { return client.Open(o) }
 	w.processes = func() []string { return processesOf(w.Run) }
 	w.rotations = rotations{node: w, held: map[string]*os.File{}, launched: map[uint64]mark{}}
-	w.spares.of, w.spans = map[string][]*spare{}, map[string]span{}
+	w.spares.of, w.spans = map[string][]*spare{}, spans{}
 	w.vacate = w.awaitLeavers
 	return w
 }
@@ -138,9 +138,9 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 }
 
 func (w *watcher) close() {
+	w.hiding.leave(w)
 	w.signing <- struct{}{}
 	w.leaveFirst()
-	_, _ = w.hiding.end(w.Rank == 0) // or the next launch does
 	<-w.signing
 	w.removeSigns()
 	w.readers.Close()
@@ -175,7 +175,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		return r, w.begin(o.Greeting)
 	case fetch:
 		if r, err = w.fetch(); err == nil {
-			r.Notes, err = w.revealEarlier(r.Sees)
+			r.Notes, err = revealEarlier(w, r.Sees)
 		}
 	case prepare:
 		return w.prepare(o)
@@ -192,7 +192,8 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case settle:
 		return w.settle(o.Key, o.Certain)
 	case hide:
-		r.Notes, err = w.hideOutputs()
+		w.hiding = newHiding(w.Run, w.matcher, w.shared)
+		r.Notes, err = w.hiding.begin(ctx, w)
 	case observe:
 		for _, path := range o.Moved {
 			refreshName(path)
@@ -210,14 +211,17 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case check:
 		return w.check(ctx)
 	case listOpen:
-		r.Open = w.openOutputs()
+		r.Open = w.matcher.output.openBy(w.processes())
 	case search:
 		return w.findCuts(o.Key)
 	case stage:
 		return w.stage(o.Slices)
 	case reinspect:
 		if r, err = w.inspect(o.Key); err == nil && r.Against == "" {
-			r.Against, err = w.markAndKeep(o.Key, o.Lengths)
+			r.Against, err = w.markOutputs(o.Lengths)
+		}
+		if err == nil && r.Against == "" {
+			r.Against, err = w.rotations.cover(o.Key)
 		}
 	case confirm:
 		return w.confirm(o.Key), nil

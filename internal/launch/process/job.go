@@ -41,6 +41,7 @@ type Job struct {
 // Options say how a job's processes end.
 type Options struct {
 	Gentle   bool                                  // they have others to end, so they get SIGTERM first
+	Trusted  bool                                  // they end once their input does, so the death of this process sends them no signal
 	Orphaned func(pids []int)                      // if set, hears of those that were killed before they could
 	Explain  func(supervisor.Exit) supervisor.Exit // if set, may give a failure's true cause
 }
@@ -70,7 +71,9 @@ func Go(work func(ctx context.Context, done func(supervisor.Exit))) *Job {
 // Ctrl-C reaches only the supervisor, and does not outlive this process.
 func (j *Job) Add(name string, cmd *exec.Cmd, start func() error) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if j.options.Gentle {
+	if j.options.Trusted {
+		cmd.SysProcAttr.Pdeathsig = 0
+	} else if j.options.Gentle {
 		cmd.SysProcAttr.Pdeathsig = syscall.SIGTERM
 	}
 	cmd.WaitDelay = waits.TermGrace // a frozen child may hold its pipes open
