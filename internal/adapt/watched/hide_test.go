@@ -73,6 +73,7 @@ func TestOnlyTheLaunchsNodesReachAHiddenOutput(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, isLink("log.january"), "it is finished")
 	appendTo(t, "log.february", "3 row\n")
+	require.NoError(t, os.Link("log.february", "a-copy-of-the-link"))
 
 	require.NoError(t, os.Remove(w.hiding.pass(0)))
 	require.ErrorIs(t, os.WriteFile("log.february", nil, 0o600), os.ErrNotExist)

@@ -85,6 +85,7 @@ func (w *watcher) ownOutputs() (sizes map[string]int64, err error) {
 	paths, err := listOutputs(w.matcher, w.cares)
 	sizes = map[string]int64{}
 	for _, path := range paths {
+		refreshName(path)
 		refresh(path)
 		sizes[path] = stampOf(path).Bytes
 	}

@@ -57,6 +57,7 @@ func (m *mender) say(notes []string, err error) error {
 
 // mend puts a spare in the place of an output that lacks its saved rows.
 func (m *mender) mend(output string) error {
+	refreshName(output) // another node may have packed it
 	dir, err := sparesDir(output)
 	if err != nil || inArchive(dir) {
 		return err

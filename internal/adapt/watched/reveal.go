@@ -79,24 +79,17 @@ func reveal(files string) (notes []string, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	var links []string // each under its own name first, and then under any
 	for _, e := range entries {
 		if _, unmoved := os.Lstat(placeOf(files, e.Name())); unmoved == nil {
 			_ = os.Rename(filepath.Join(files, waitingLinks, e.Name()), filepath.Join(dir, e.Name())) // it has usually gone there
-			links = append(links, filepath.Join(dir, e.Name()))
 		}
 	}
-	err = cmp.Or(err, os.RemoveAll(filepath.Join(files, waitingLinks)), walk(dir, func(path string, e fs.DirEntry) bool {
-		if e.Type() == fs.ModeSymlink {
-			links = append(links, path)
-		}
-		return false
-	}))
-	for _, link := range links {
-		if target, _ := os.Readlink(link); filepath.Base(filepath.Dir(target)) == filepath.Base(gate) {
-			if failed := os.Rename(placeOf(files, filepath.Base(target)), link); !errors.Is(failed, fs.ErrNotExist) {
-				err = cmp.Or(err, failed)
-			}
+	unremoved := os.RemoveAll(filepath.Join(files, waitingLinks))
+	links, unlisted := linksThrough(gate)
+	err = cmp.Or(err, unremoved, unlisted)
+	for name, link := range links {
+		if failed := os.Rename(placeOf(files, name), link); !errors.Is(failed, fs.ErrNotExist) {
+			err = cmp.Or(err, failed)
 		}
 	}
 	if err != nil {
@@ -115,4 +108,21 @@ func reveal(files string) (notes []string, err error) {
 		notes = append(notes, "left "+files+", which has the outputs that the job has packed, deleted or moved away; delete it once no link leads there")
 	}
 	return notes, vfs.Sync(dir)
+}
+
+// linksThrough returns the link to each hidden file, by that file's name. Of several, it takes the one that has that name.
+func linksThrough(gate string) (links map[string]string, err error) {
+	links = map[string]string{}
+	return links, walk(filepath.Dir(gate), func(path string, e fs.DirEntry) bool {
+		if e.Type() != fs.ModeSymlink {
+			return false
+		}
+		refreshName(path) // another node may have put a new link there
+		target, _ := os.Readlink(path)
+		name := filepath.Base(target)
+		if isFirst := links[name] == ""; filepath.Base(filepath.Dir(target)) == filepath.Base(gate) && (isFirst || e.Name() == name) {
+			links[name] = path
+		}
+		return false
+	})
 }

@@ -2,9 +2,7 @@ package watched
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math"
 	"os"
@@ -25,10 +23,14 @@ type rotations struct {
 
 // look follows a listing of the sets.
 func (r *rotations) look() (err error) {
+	// A name that this node remembers may be gone from the listing. A save reports a directory that cannot be read.
+	paths, unlisted := listOutputs(r.node.matcher, r.node.cares)
+	slices.Sort(paths)
 	for path, f := range r.held {
 		now, unseen := os.Stat(path)
 		was, _ := f.Stat()
-		if replaced := unseen == nil && !os.SameFile(was, now); replaced || errors.Is(unseen, fs.ErrNotExist) {
+		_, isListed := slices.BinarySearch(paths, path)
+		if gone, replaced := unlisted == nil && !isListed, unseen == nil && !os.SameFile(was, now); gone || replaced {
 			delete(r.held, path)
 			err = cmp.Or(err, r.node.lister.list()) // a set may have come just before the move
 			r.keep(path, f)
@@ -38,7 +40,6 @@ func (r *rotations) look() (err error) {
 	}
 	var limit unix.Rlimit
 	err = cmp.Or(err, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
-	paths, _ := listOutputs(r.node.matcher, r.node.cares) // a save reports what cannot be read
 	for _, path := range paths {
 		if r.held[path] == nil && uint64(len(r.held)) < limit.Cur/2 {
 			if f, _, err := open(path); err == nil {

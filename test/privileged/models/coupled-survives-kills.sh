@@ -6,7 +6,8 @@
 recipe coupled coupled-rank.sh
 cp "$HERE/coupled.py" model; echo 10000000 >stop_n
 program=model inputs=stop_n
-end_soon() { echo $((($(wc -l <cpl.log) / 150 + 2) * 150)) >stop_n; }
+# Slurm gives the watchers only a second here to bring a hidden name back.
+end_soon() { echo $((($(cat cpl.log kedge-live-*/cpl.log 2>/dev/null | wc -l) / 150 + 2) * 150)) >stop_n; }
 unbroken() { RESTARTS=. on_two_nodes ./model; }
 run_with_kills
 same_as_unbroken cpl.log 'case.*.h.*.nc'
