@@ -17,10 +17,12 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 6); do
 done
 M
 job() { run --ranks 1 --no-retry 3 --start-from none --watch 'restart.{step}' --done 'done.{step}' --check 'test -s "$1"' --output 'log={step} ' -- sh -e ../model.sh "$1"; }
-old() { if control; then job "$1"; else K=$OLD/bin/kedge job "$1"; fi; [ $? = 70 ] || no_setup "the old release did not give up"; }
+first=$OLD/bin/kedge; ! control || first=$K
+old() { K=$first job "$1"; [ $? = 70 ] || no_setup "the old release did not give up"; }
 steps_in() { cut -d' ' -f1 | xargs; }
+new_job() { cd "$T"; rm -rf job disk "$S"; K=$first new_store; mkdir job; cd job; }
 
-old dies
+new_job; old dies
 if ! control; then
   mkdir ../away; mv .kedge-moved-*.* ../away || no_setup "no copy of the month"
   job packs; [ "$? $(zcat log.gz | steps_in)" = "70 1 2 3 4 5" ] || wrong "without its copy, the month has $(zcat log.gz | xargs)"
@@ -28,7 +30,6 @@ if ! control; then
 fi
 job packs; [ "$? $(zcat log.gz | steps_in)" = "0 1 2 3 4 5" ] || wrong "the month has $(zcat log.gz | xargs)"
 
-cd ..; rm -r job disk "$S"; new_store; mkdir job; cd job
-old stops; old empties
+new_job; old stops; old empties
 job appends; [ "$? $(steps_in <log)" = "0 1 2 3 4 5 6" ] || wrong "the log has $(xargs <log)"
 right "the saved rows came back"
