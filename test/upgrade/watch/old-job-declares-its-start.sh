@@ -9,17 +9,18 @@ step=$((KEDGE_RESTORED_STEP + 10)) state=$(($(cat r.$KEDGE_RESTORED_STEP) + 1))
 echo $state >r.$step
 M
 job() { run --no-retry 3 --watch 'r.{step}' "${@:2}" -- sh ../model.sh "$1" >../log 2>&1; status=$?; cat ../log; }
+# old_job ARGUMENT: the old release begins the job, on a store that it makes.
+old_job() { rm -rf r.20 "$S" "$T/disk"; K=${OLD:?}/bin/kedge new_store; K=$OLD/bin/kedge job "$1"; }
 echo 5000 >r.10
 if ! control; then
-  K=${OLD:?}/bin/kedge job fails
+  old_job fails
   [ -e r.20 ] || no_setup "the old release did not run the model"
   job works
   [ $status = 70 ] && grep -q 'add --start-from 10 ' ../log && [ -e r.20 ] || wrong "status $status with no flag"
   job works --start-from 10
   [ "$status $(cat r.20)" = "0 5001" ] || wrong "status $status with the flag, and the result is $(cat r.20)"
-  rm -rf r.20 "$S" "$T/disk"; new_store
 fi
-K=${OLD:?}/bin/kedge job works
+old_job works
 job works
 [ "$status $(cat r.30)" = "0 5002" ] && right "only a job with no checkpoint needs the flag"
 wrong "status $status for a job with a checkpoint"
