@@ -13,6 +13,7 @@ import (
 	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/format/versions"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/sched"
@@ -55,6 +56,7 @@ type Set struct {
 	lodgers     map[*lodger]bool
 	wanted      uint64 // how often the ranks have needed their buffers
 	job         sizing.Job
+	claims      map[uint32]tier.Claim
 	stockedFor  string // a run
 	damage      []*pb.Damage
 	damageCount uint64
@@ -108,12 +110,23 @@ func (set *Set) Mount(identity string) (records string, err error) {
 	return records, nil
 }
 
+// HasRanksBesides reports whether other ranks than these are connected. The caller holds the board's lock.
+func (set *Set) HasRanksBesides(spans []*pb.Span) bool {
+	for rank := range set.claims {
+		if !ranks.Contains(spans, rank) {
+			return true
+		}
+	}
+	return false
+}
+
 // Claim gives the needs of the ranks on this node. The caller holds the board's lock.
 func (set *Set) Claim(claims map[uint32]tier.Claim, keep, copies int) {
 	set.job = sizing.Job{Ranks: len(claims), Keep: keep, Copies: copies, Diskless: set.Caps.Diskless}
 	for _, c := range claims {
 		set.job.State += tier.Round(c.Bytes)
 	}
+	set.claims = claims
 	set.Pool.Claim(claims)
 	set.Pool.Expect(set.job)
 	if set.Disk != nil {

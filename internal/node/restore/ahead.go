@@ -27,9 +27,9 @@ func (r *Reader) ReadAhead(ctx context.Context, wanted []*pb.Span) error {
 	src.Lock()
 	r.known = src.Known(r.Bundle)
 	src.ahead[string(r.Bundle.Root)], src.guessing[r] = r.known, cancel
-	src.Unlock()
-	vacated := func() bool { return !src.held.Pool.HasRanksBesides(wanted) }
+	vacated := func() bool { return !src.held.HasRanksBesides(wanted) }
 	occupied := !vacated()
+	src.Unlock()
 	err := r.shardsAhead(ctx, wanted)
 	if err == nil && occupied { // the ranks that are moving to another node will leave their buffers
 		src.Lock()

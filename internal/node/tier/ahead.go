@@ -53,18 +53,6 @@ func (p *Pool) AwaitRanks(coming []*pb.Span, wanted []Key) {
 	p.budget.wake()
 }
 
-// HasRanksBesides reports whether other ranks than these are connected. Their buffers are not for reading ahead.
-func (p *Pool) HasRanksBesides(coming []*pb.Span) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for rank := range p.claims {
-		if !ranks.Contains(coming, rank) {
-			return true
-		}
-	}
-	return false
-}
-
 // dropGuesses makes ordinary buffers of those with shards that were read ahead, and that no rank has restored in place.
 func (p *Pool) dropGuesses() {
 	for _, s := range p.slabs {
