@@ -11,3 +11,5 @@ Script: `test/e2e/watch/legend-taken-for-records.sh`. A model that tested a fix 
 **Test.** The script, which failed before the fix. Its rows also have such times.
 
 **Cost.** A row such as `1. T= 3` needs the mark `{time} T=`, as the manual now says. With the bare mark it is no record, as in 0.5.0. If all rows are like that, no set is saved, and the job says so.
+
+That guess made [a row come twice](whole-time-row-comes-twice.md), and has been replaced.

@@ -15,3 +15,5 @@ A hard link would need no copy, but `gzip` refuses a file that has one. To refus
 **Cost** (reasoned). Each listing also reads the outputs' directories. Each such move costs a copy, and leaves a hidden sign. A launch that has outputs and loses a node waits up to 2 s longer for its watchers.
 
 **What remains,** by the code. A move is missed if the watcher's own node is lost before its next listing, or if the file came and went between two listings. On NFS, a file that another node has deleted cannot be copied, so the restore is refused.
+
+**Since then,** each save keeps [a spare](packed-as-node-is-lost.md), which replaces the signs and closes the first of those gaps.

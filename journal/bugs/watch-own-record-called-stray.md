@@ -19,3 +19,5 @@ Script: `test/privileged/watch/watch-own-record-called-stray.sh`.
 **Test.** The script, which failed before the fix.
 
 **Cost.** A program whose first repeat comes at just those labels is still launched once more.
+
+**Since then,** records are [no longer counted](../watched-outputs-by-rule.md#hiding-the-name), so that cost is gone.

@@ -11,3 +11,5 @@ The script runs `mv log log-to-3; gzip log-to-3`, and the program begins a new l
 `judgeRestored` in internal/launch/watched/spares.go tells a moved file from an emptied one by its inode's number, and ext4 gave that number to the very next new file. A birth time, or a descriptor that is held open, would tell them apart.
 
 **Fix.** The watcher holds the output with `O_PATH` while it is on trial, so its number cannot be given out again. A birth time would not do, since NFSv3 has none. A deleted log's room comes back only at the next save.
+
+**Since then,** the hold that the watcher has on every output does this, and also replaces the time of birth in [the check for later segments](watch-second-segment-empties-output.md).

@@ -19,3 +19,5 @@ Script: `test/privileged/watch/watch-resume-row-costs-saved-row.sh`.
 **Test.** The script, which failed before the fix.
 
 **Cost.** [One with other bytes](watch-rounded-record-differs.md) comes twice.
+
+**Since then,** no bytes are compared, and the script gives [`--output-again keep`](../watched-outputs-by-rule.md#a-repeated-time).

@@ -21,3 +21,5 @@ Script: `test/privileged/watch/watch-second-segment-empties-output.sh`.
 **Cost.** A script that copies a log and then empties it is ended too, and must move it instead.
 
 **Elsewhere.** The rows are still gone, as they would be without Kedge, and the manual now promises them only at a resume. To keep them would take a lasting second copy of every watched output. On a file system with no times of birth, only a file that has grown past its mark again is noticed.
+
+**Since then,** every saved row has [a spare](../watched-outputs-by-rule.md#always-keep-a-spare), so the next launch puts these rows back.

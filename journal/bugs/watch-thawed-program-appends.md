@@ -26,3 +26,5 @@ The first version ended with 70, since `findCuts` took the new error for a file 
 **What remains.** A stray line that is no record, or a record with the newest label in an output whose counts vary or are not yet known, is the same as the live program's. A row that comes after `kedge run` has ended is cut by the next restore, if there is one.
 
 That is [an open bug of its own](watch-thawed-program-adds-bare-line.md).
+
+**Since then,** the name is [hidden](../watched-outputs-by-rule.md#hiding-the-name) after all, and records are no longer counted. Only the check for falling labels is left.
