@@ -88,12 +88,26 @@ A rank that wakes between two launches and keeps the file open is shut out only 
 ## Trials
 
 Programs in gfortran (a buffered unit for each month, times such as `2.`), C (a buffered stream that is renamed each month) and Python (an open for each row, and `gzip -f`) each ran four times, with up to seven random kills of the rank, its node, `kedge run`, or all of its processes.
-Eleven ended with the files of an unbroken run, after 75 restores, of which 71 hid the names. One was killed whole before its first save, and was refused for its restart files.
+Eleven ended with the files of an unbroken run, after 74 restores, of which 69 hid the names. One was killed whole before its first save, and was refused for its restart files.
 
-VARIANTS
+A log was also written in 60 other spellings, such as with CRLF, a byte order mark, quotes, a title or a decimal comma, by a model that crashed once. No row was lost or repeated. A decimal comma and swapped columns were refused.
+With quotes or bare carriage returns the mark matches nothing, so no set was saved before the exit. Thirteen spellings changed the text by which the test's own model finds its rows, and show nothing.
+
+The fault suite's scenarios `watch` and `watch-prunes` had no violation in 48 failures of nodes. Its nodes share one `/dev/shm`, so it exercises the links but cannot show that they keep a rank out.
 
 ## Costs
 
-COSTS
+`test/measure/watched-outputs.sh` has ten outputs on one ext4, to which each set adds 32 MiB. These are three alternating runs of each version, on a machine with a load of 73 to 90 on 32 cores, so only large differences mean anything.
 
-The package has LINES lines without its tests, and had 6,992. These five rules add about 640, where the plan expected them to add none, so the aim of a smaller package was missed.
+| | 0.6.0 | Now |
+|---|---|---|
+| The first launch | 0.32, 0.17, 0.24 s | 0.16, 0.24, 0.19 s |
+| A later save, until it is listed (two in each run) | 0.20, 0.21, 0.18, 0.18, 0.29, 0.33 s | 0.22, 0.29, 0.42, 0.33, 0.27, 0.33 s |
+| The relaunch after a crash, with 96 MiB of rows | 0.88, 0.81, 0.87 s | 0.84, 1.00, 1.03 s |
+| The same after a lost node | 1.03, 0.93, 0.97 s | 1.07, 1.14, 0.94 s |
+| An open to append, after that | 11.0, 7.9, 10.0 µs | 10.1, 12.5, 10.2 µs |
+
+A save pays one more copy and sync of its new rows, here about 0.08 s, during which the program runs on. A restore copies all saved rows once, as before, and a first launch now copies those that it finds.
+Hiding adds three changes of names for each unfinished output. None of this was timed on a parallel file system.
+
+The package has 7,448 lines without its tests, and had 6,992. These five rules add about 670, where the plan expected them to add none, so the aim of a smaller package was missed.

@@ -84,7 +84,8 @@ func (h hiding) begin(ctx context.Context, w *watcher) (notes []string, err erro
 		if files := filepath.Join(dir, h.name); len(here) > 0 && err == nil && unix.Access(dir, unix.W_OK) == nil {
 			err = hideIn(w, files, h.pass(i), here)
 			notes = append(notes, "keeps the outputs in "+files+" until this launch ends, out of the reach of a lost node's ranks; "+
-				"read them there, since their names are links that only the job's nodes can follow")
+				"read them there, since their names are links that only the job's nodes can follow. "+
+				"If all of Kedge is killed, run the job again to get the names back, or else: mv "+filepath.Join(files, "*")+" "+dir)
 		}
 	}
 	return notes, err
