@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/idle"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -59,6 +60,26 @@ func (d *directory) openToRead(ctx context.Context, key string) (*vfs.File, erro
 
 func closeFile(file *vfs.File) { file.Close() }
 
+// smallBlock holds any read of up to alignBytes. A leader looks at the ends of callsAtOnce files at a time.
+type smallBlock [2 * alignBytes]byte
+
+var smallBlocks = idle.List[smallBlock]{New: func() *smallBlock { return (*smallBlock)(alignedBytes(len(smallBlock{}))) }}
+
+func takeBlock(toRead int64) []byte {
+	if toRead <= alignBytes {
+		return smallBlocks.Get()[:]
+	}
+	return blocks.Get()[:]
+}
+
+func returnBlock(buf []byte) {
+	if len(buf) == blockBytes {
+		blocks.Put((*block)(buf))
+	} else {
+		smallBlocks.Put((*smallBlock)(buf))
+	}
+}
+
 // fileReader reads through a block of its own, so that a read abandoned in a
 // hung file system cannot write to the caller's memory later.
 type fileReader struct {
@@ -66,7 +87,7 @@ type fileReader struct {
 	dir          *directory
 	file         *vfs.File
 	offset, left int64
-	buf          *block
+	buf          []byte
 	unread       []byte
 	err          error
 }
@@ -88,7 +109,7 @@ func (r *fileReader) next() error {
 		return io.EOF
 	}
 	if r.buf == nil {
-		r.buf = blocks.Get()
+		r.buf = takeBlock(r.left)
 	}
 	// O_DIRECT needs both ends aligned, so this reads a little more than it needs.
 	from := r.offset % alignBytes
@@ -115,7 +136,7 @@ func (r *fileReader) next() error {
 
 func (r *fileReader) Close() error {
 	if r.buf != nil {
-		blocks.Put(r.buf)
+		returnBlock(r.buf)
 	}
 	r.buf, r.unread, r.err = nil, nil, fs.ErrClosed
 	r.dir.release(r.ctx, r.file, closeFile)

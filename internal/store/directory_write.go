@@ -25,10 +25,12 @@ const (
 
 type block [blockBytes]byte
 
-var blocks = idle.List[block]{New: func() *block {
-	b := make([]byte, blockBytes+alignBytes)
-	return (*block)(b[-uintptr(unsafe.Pointer(&b[0]))%alignBytes:])
-}}
+var blocks = idle.List[block]{New: func() *block { return (*block)(alignedBytes(blockBytes)) }}
+
+func alignedBytes(size int) []byte {
+	b := make([]byte, size+alignBytes)
+	return b[-uintptr(unsafe.Pointer(&b[0]))%alignBytes:][:size]
+}
 
 // publisher gives a temporary file, which is synced, a durable name, unless ctx has ended.
 type publisher func(ctx context.Context, temp *vfs.File, path string) error
