@@ -38,6 +38,7 @@ func benchControlCommand() *cobra.Command {
 	flags.DurationVar(&config.Interval, "interval", 0, "measure only the leader's average load, with one checkpoint in this time")
 	flags.IntVar(&config.Cores, "cores", 0, "cores that the leader may use (default: all)")
 	flags.IntVar(&config.Keep, "keep", 0, "measure only the leader's memory, once it keeps this many checkpoints")
+	flags.BoolVar(&config.Durable, "durable", false, "with --keep: the store keeps them, and not the nodes")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

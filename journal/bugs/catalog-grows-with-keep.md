@@ -1,6 +1,6 @@
-# The leader's catalog grows with the nodes times `--keep`
+# The leader's catalog grew with the nodes times `--keep`
 
-Script: `catalog-grows-with-keep.sh`. A model found it. It is open.
+Script: `catalog-grows-with-keep.sh`. A model found it.
 
 **How it shows.** Each kept checkpoint adds 2.3 KB for each node to the peak, garbage included. A leader of 8,192 nodes peaked at 350 to 367 MB with the default `--keep`, and promise 7 allows 402 on a node with no state.
 By arithmetic, a few more kept checkpoints use that up, and a thousand take gigabytes. The script projects from 256 nodes.
@@ -13,3 +13,7 @@ By arithmetic, a few more kept checkpoints use that up, and a thousand take giga
 Each would need a state of "not read yet", and one that took that for "no bundles" would call a checkpoint whole or delete its copies. That risks a loss to cure an excess of memory, so it needs a design of its own, with a summary of each old record that those rules can go by.
 
 **What was tried.** A heap profile of the script's larger leader had 36 MB in use. Of that, 6.5 MB was the records that it kept as a node, 4.1 MB the voter's catalog, and 3.4 MB its own records. So nodes now keep their records encoded. In three alternating runs on a loaded machine, the peak's growth fell from 58, 56 and 60 MB to 45, 46 and 44. The script allows 1. Either catalog alone takes over three times that, so sharing one between voter and leader was not tried.
+
+**Fix.** The leader keeps [only a summary](../summaries.md) of an old checkpoint that has left the nodes, and the records that remain count against a cap.
+
+**Tests.** The script now measures durable checkpoints, since those on the nodes are bounded by the cap and not made smaller. A peak varies by several MB from run to run, so it can no longer be projected 400-fold. `TestAThousandDurableCheckpointsOfTheLargestJobTakeLittleMemory` does that with the live heap. Both fail with the summaries turned off.

@@ -183,6 +183,10 @@ func (c editor) upkeep(change *pb.Upkeep) {
 		c.cat().Find(op.Thin).Health.Thinned = true
 	case *pb.Upkeep_Unthin:
 		c.cat().Find(op.Unthin).Health.Thinned = false
+	case *pb.Upkeep_Summarize:
+		c.summarize(op.Summarize)
+	case *pb.Upkeep_Expand:
+		c.expand(op.Expand)
 	case *pb.Upkeep_GiveUp:
 		c.giveUp(op.GiveUp)
 	case *pb.Upkeep_Waive:

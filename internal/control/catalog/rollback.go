@@ -22,8 +22,9 @@ func IsRollback(k *pb.Checkpoint) bool { return k.Record.Run == 0 && k.Record.Pa
 
 // SameData reports whether two checkpoints are of one call, as a rollback and its source are. Their bundles tell, since a run's ID may come again in another allocation.
 func SameData(k, other *pb.Checkpoint) bool {
-	ours, theirs := k.GetRecord().GetBundles(), other.GetRecord().GetBundles()
-	return len(ours) > 0 && len(theirs) > 0 && ours[0].Id == theirs[0].Id && k.Record.RunId == other.Record.RunId && k.Record.Seq == other.Record.Seq
+	ours, theirs := k.GetRecord(), other.GetRecord()
+	known := ours.BundleCount() > 0 && theirs.BundleCount() > 0
+	return known && ours.FirstBundleID() == theirs.FirstBundleID() && ours.RunId == theirs.RunId && ours.Seq == theirs.Seq
 }
 
 // RollingBack reports whether a rollback has yet to take effect. No restore may choose meanwhile.
@@ -68,7 +69,7 @@ func (c Catalog) RolledBack(id uint64) bool {
 
 func (c Catalog) rollback(source *pb.Checkpoint, command *pb.Command, reach Reach) (*Change, error) {
 	id := source.Record.Id
-	if !reach.Whole(source) {
+	if !reach.Whole(source) || source.Summarized() {
 		return nil, errcode.New(errcode.Lost, "checkpoint %d is not whole; bring back its nodes or files and run `kedge verify`, or pick another from `kedge list`", id)
 	}
 	change := &Change{EndsRun: true, ID: c.LastId + 1}

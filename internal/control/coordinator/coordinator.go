@@ -25,6 +25,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/status"
 	"halyard.example/kedge/internal/control/coordinator/storelog"
 	"halyard.example/kedge/internal/control/coordinator/storework"
+	"halyard.example/kedge/internal/control/coordinator/summaries"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/control/coordinator/timekeeper"
@@ -62,27 +63,28 @@ type Coordinator struct {
 	// Overdue says that a node has not answered its heartbeat in time. The driver sets it.
 	Overdue bool
 
-	cat       catalog.Catalog
-	term      *term.Term
-	fleet     *fleet.Fleet
-	roles     *roles.Roles
-	copies    *copies.Copies
-	confirmer *confirm.Confirmer
-	runs      *runs.Runs
-	tasks     *tasks.Tasks
-	inspector *inspect.Inspector
-	work      *storework.Work
-	attempts  *attempts.Attempts
-	triage    *triage.Triage
-	restores  *restores.Restores
-	collector *collect.Collector
-	repairer  *repair.Repairer
-	clock     *timekeeper.Clock
-	handover  *handover.Handover
-	storeLog  *storelog.Writer
-	sender    *orders.Sender
-	reporter  *status.Reporter
-	desk      *commands.Desk
+	cat        catalog.Catalog
+	term       *term.Term
+	fleet      *fleet.Fleet
+	roles      *roles.Roles
+	copies     *copies.Copies
+	confirmer  *confirm.Confirmer
+	runs       *runs.Runs
+	tasks      *tasks.Tasks
+	inspector  *inspect.Inspector
+	work       *storework.Work
+	attempts   *attempts.Attempts
+	triage     *triage.Triage
+	restores   *restores.Restores
+	collector  *collect.Collector
+	summarizer *summaries.Summarizer
+	repairer   *repair.Repairer
+	clock      *timekeeper.Clock
+	handover   *handover.Handover
+	storeLog   *storelog.Writer
+	sender     *orders.Sender
+	reporter   *status.Reporter
+	desk       *commands.Desk
 
 	fenced   bool
 	beaten   bool      // this step follows a heartbeat
@@ -107,6 +109,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.triage = triage.New(c.term, c.fleet, c.roles, c.attempts)
 	c.restores = restores.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.inspector, c.attempts)
 	c.collector = collect.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.work, c.attempts, c.restores)
+	c.summarizer = summaries.New(c.term, c.copies)
 	c.repairer = repair.New(c.term, c.fleet, c.roles, c.copies, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector)
 	c.clock = timekeeper.New(c.term, c.fleet, c.runs, c.restores)
 	c.handover = handover.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.work, c.attempts, c.collector)
@@ -174,6 +177,7 @@ func (c *Coordinator) serve() {
 	c.restores.Step(c.collector)
 	c.runs.StepVouch()
 	c.collector.Step()
+	c.summarizer.Step(c.desk.RecordWishes())
 	c.work.StepFlaws()
 	c.work.StepDrain(c.desk.DrainWishes(), c.collector.SweepsBehind())
 	c.repairer.Step()

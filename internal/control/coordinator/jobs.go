@@ -46,6 +46,8 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 		c.work.FinishPatrol(job, err)
 	case *storejob.ReadManifest:
 		c.inspector.FinishReread(job)
+	case *storejob.Expand:
+		c.summarizer.FinishRead(job, err)
 	case *storejob.Mend:
 		c.inspector.FinishMend(job, err)
 	}

@@ -40,7 +40,8 @@ func (w *Watcher) claim(ctx context.Context, now time.Time) (View, error) {
 	if err == nil {
 		// Hundreds of pins take long to read, so only the winner reads them, and it keeps the lease meanwhile.
 		var beats uint64
-		cat, err = load(ctx, w.Store, claim, func(ctx context.Context) error {
+		spare := catalog.NewSpare(w.SpareBundles)
+		cat, err = load(ctx, w.Store, claim, &spare, func(ctx context.Context) error {
 			beats++
 			return ledger.Renew(ctx, w.Store, claim, &pb.Lease{Beat: beats, Addresses: []string{claim.Claimant}})
 		})
@@ -153,15 +154,22 @@ func vacate(ctx context.Context, st store.Store, own, aboveID uint64, amend func
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
 // load returns the catalog with which claim's epoch starts. It calls beat, if set, after every few manifests.
-func load(ctx context.Context, st store.Store, claim *pb.Ledger, beat func(context.Context) error) (cat catalog.Catalog, err error) {
+// If spare is set, the old records that do not fit in it are summarized as they are read.
+func load(ctx context.Context, st store.Store, claim *pb.Ledger, spare *catalog.Spare, beat func(context.Context) error) (cat catalog.Catalog, err error) {
 	manifests := map[uint64]*pb.Record{}
-	var earlier *pb.Record
-	if err := readAll(ctx, st, claim.Durable, beat, func(ctx context.Context, d *pb.DurableEntry) (*pb.Record, error) {
+	var last *pb.Record
+	newestFirst := slices.Clone(claim.Durable)
+	slices.Reverse(newestFirst)
+	if err := readAll(ctx, st, newestFirst, beat, func(ctx context.Context, d *pb.DurableEntry) (*pb.Record, error) {
 		return ledger.FindListed(ctx, st, claim, d)
 	}, func(d *pb.DurableEntry, record *pb.Record) {
-		if record != nil {
-			catalog.Share(record, earlier)
-			manifests[d.Id], earlier = record, record
+		if record == nil {
+			return
+		}
+		catalog.Share(record, last)
+		manifests[d.Id], last = record, record
+		if old := d.Id < claim.Floor && !d.Lost && len(d.Bad) == 0; old && spare != nil && !spare.Fits(record) {
+			manifests[d.Id] = catalog.Summary(record)
 		}
 	}); err != nil {
 		return cat, err

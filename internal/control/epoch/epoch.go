@@ -50,6 +50,8 @@ type Watcher struct {
 	Now func() time.Time
 	// Leeway is added to the lease's time while the network is slow.
 	Leeway time.Duration
+	// SpareBundles is for catalog.NewSpare.
+	SpareBundles int
 
 	role       role
 	wasLed     bool

@@ -168,7 +168,7 @@ func (v *Visitor) next(ctx context.Context) (catalog.Catalog, error) {
 	if err != nil {
 		return catalog.Catalog{}, err
 	}
-	return load(ctx, w.Store, claim, nil)
+	return load(ctx, w.Store, claim, nil, nil)
 }
 
 // commit claims cat's epoch, and logs entries in it. The roster stays, for the next agents to wait for.

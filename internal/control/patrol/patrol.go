@@ -84,17 +84,37 @@ func after(from *pb.Patrol, kept []*pb.Checkpoint) (files []storejob.KeptFile, r
 		more = false
 		for _, k := range kept {
 			position := int(round) + storejob.ManifestPosition
-			if position >= len(k.Record.Bundles) {
+			if position >= k.Record.BundleCount() {
 				continue
 			}
 			more = true
 			if round == from.Round && k.Record.Id <= from.Id {
 				continue
 			}
-			if files = append(files, storejob.KeptFile{Dir: k.Dir, Record: k.Record, Position: position}); len(files) == filesPerJob {
-				return files, &pb.Patrol{Round: round, Id: k.Record.Id, LapUnixMs: from.LapUnixMs}
+			turn := turnOf(k, position)
+			if len(files)+len(turn) > filesPerJob {
+				return files, reached
+			}
+			files, reached = append(files, turn...), &pb.Patrol{Round: round, Id: k.Record.Id, LapUnixMs: from.LapUnixMs}
+			if len(files) == filesPerJob {
+				return files, reached
 			}
 		}
 	}
 	return files, &pb.Patrol{LapUnixMs: from.LapUnixMs}
+}
+
+// turnOf returns the files that a round takes of k. Only its manifest names a summary's bundles, so those are taken a job's worth at a time.
+func turnOf(k *pb.Checkpoint, position int) (files []storejob.KeptFile) {
+	end := position + 1
+	if k.Summarized() && position != storejob.ManifestPosition {
+		if position%filesPerJob != 0 {
+			return nil
+		}
+		end = min(position+filesPerJob, k.Record.BundleCount())
+	}
+	for ; position < end; position++ {
+		files = append(files, storejob.KeptFile{Dir: k.Dir, Record: k.Record, Position: position})
+	}
+	return files
 }

@@ -151,3 +151,28 @@ func TestAnUnreadableFileDoesNotHoldUpTheLap(t *testing.T) {
 	require.Len(t, spoiled, 1)
 	require.Equal(t, 99, spoiled[0].Position)
 }
+
+func TestALapTakesEachFileOfASummaryOnce(t *testing.T) {
+	const kept, nodes = 5, 100
+	s := newSite(kept, nodes)
+	for _, id := range []uint64{1, 2, 4} {
+		s.cat.Apply(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Summarize{Summarize: id}}))
+	}
+	type file struct {
+		dir      string
+		position int
+	}
+	taken := map[file]int{}
+	for place := (&pb.Patrol{}); len(taken) == 0 || place.Id != 0; {
+		var files []storejob.KeptFile
+		files, place = after(place, s.cat.Checkpoints)
+		require.LessOrEqual(t, len(files), filesPerJob)
+		for _, f := range files {
+			taken[file{f.Dir, f.Position}]++
+		}
+	}
+	require.Len(t, taken, kept*(nodes+1)-3)
+	for f, times := range taken {
+		require.Equal(t, 1, times, f)
+	}
+}

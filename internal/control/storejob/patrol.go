@@ -3,6 +3,7 @@ package storejob
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -19,11 +20,13 @@ type KeptFile struct {
 	Position int
 }
 
-func (f KeptFile) spoiled(ctx context.Context, st store.Store) bool {
+// spoiled leaves a manifest that cannot be read to its own turn.
+func (f KeptFile) spoiled(ctx context.Context, st store.Store, whole func() *pb.Record) bool {
 	if f.Position == ManifestPosition {
 		return ledger.ManifestSpoiled(ctx, st, f.Dir, f.Record.Id)
 	}
-	return ledger.BundleSpoiled(ctx, st, f.Dir, f.Record, f.Position)
+	record := whole()
+	return record != nil && ledger.BundleSpoiled(ctx, st, f.Dir, record, f.Position)
 }
 
 // Patrol looks for a few files, one at a time.
@@ -40,7 +43,16 @@ type Patrol struct {
 func (j *Patrol) Run(ctx context.Context, st store.Store) error {
 	ctx = store.Unnoticed(ctx)
 	suspects := slices.Clone(j.Files)
-	passes := func(f KeptFile) bool { return !j.Hung.await(f, func() bool { return f.spoiled(ctx, st) }) }
+	wholes := map[*pb.Record]func() *pb.Record{}
+	for _, f := range j.Files {
+		wholes[f.Record] = sync.OnceValue(func() *pb.Record {
+			record, _ := wholeRecord(ctx, st, j.Stored, f.Dir, f.Record)
+			return record
+		})
+	}
+	passes := func(f KeptFile) bool {
+		return !j.Hung.await(f, func() bool { return f.spoiled(ctx, st, wholes[f.Record]) })
+	}
 	for range 2 {
 		if suspects = slices.DeleteFunc(suspects, passes); len(suspects) == 0 {
 			return ctx.Err()

@@ -139,6 +139,7 @@ func (j *Resume) Run(ctx context.Context, st store.Store) (err error) {
 
 // Look finds out whether a checkpoint is whole in the store.
 type Look struct {
+	Stored     *pb.Ledger
 	Dir        string
 	Record     *pb.Record
 	Missing    []uint32 // the result: positions
@@ -148,8 +149,12 @@ type Look struct {
 // Run implements Job.
 func (j *Look) Run(ctx context.Context, st store.Store) error {
 	ids, err := ledger.Manifests(ctx, st, j.Dir)
-	if j.NoManifest = !slices.Contains(ids, j.Record.Id); err == nil {
-		j.Missing, err = ledger.SpoiledBundles(ctx, st, j.Dir, j.Record)
+	if err != nil {
+		return err
+	}
+	record, err := wholeRecord(ctx, st, j.Stored, j.Dir, j.Record)
+	if j.NoManifest = !slices.Contains(ids, j.Record.Id) || record == nil; record != nil {
+		j.Missing, err = ledger.SpoiledBundles(ctx, st, j.Dir, record)
 	}
 	return err
 }

@@ -66,6 +66,7 @@ func ManifestsBeside(ctx context.Context, st store.Store, log *pb.Ledger, dir st
 
 // FindBundles reports, for each of record's bundles, whether dir has its file.
 func FindBundles(ctx context.Context, st store.Store, dir string, record *pb.Record) ([]bool, error) {
+	mustBeWhole(record)
 	listed := make([][]string, min(fans, len(record.Bundles)))
 	if err := store.Each(st, len(listed), func(fan int) (err error) {
 		listed[fan], err = st.List(ctx, fanDir(dir, fan))

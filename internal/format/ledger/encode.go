@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -38,12 +39,22 @@ var ErrDamaged = errors.New("damaged")
 
 // Encode returns m as an encoded file.
 func Encode(m proto.Message) []byte {
+	if record, ok := m.(*pb.Record); ok {
+		mustBeWhole(record)
+	}
 	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(binary.LittleEndian.AppendUint32([]byte(magic), version), m)
 	if err != nil {
 		panic(err) // only invalid UTF-8, which could not have reached us in a message
 	}
 	sum := sha256.Sum256(data)
 	return append(data, sum[:]...)
+}
+
+// mustBeWhole keeps a summary from being stored, or taken for a checkpoint that lacks no file.
+func mustBeWhole(record *pb.Record) {
+	if record.GetSummary() != nil {
+		panic(fmt.Sprintf("the summary of checkpoint %d was taken for its record", record.Id))
+	}
 }
 
 // Decode verifies an encoded file and decodes it into m.

@@ -92,6 +92,7 @@ func newestWhole(ctx context.Context, st store.Store, stored *pb.Ledger, doubted
 
 // AllEnd reports whether the end of each of record's files can be read, and is right.
 func AllEnd(ctx context.Context, st store.Store, dir string, record *pb.Record) bool {
+	mustBeWhole(record)
 	return store.Each(st, len(record.Bundles), func(position int) error {
 		return bundle.CheckEnd(bundle.InStore(ctx, st, BundleKey(dir, position, record.Bundles[position].Id)))
 	}) == nil

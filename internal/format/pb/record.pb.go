@@ -687,6 +687,75 @@ func (x *Hold) GetReason() string {
 	return ""
 }
 
+// Summary stands for the bundles and the atlas of a record that a leader does not have at hand.
+type Summary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bundles       uint32                 `protobuf:"varint,1,opt,name=bundles,proto3" json:"bundles,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	FirstBundle   uint64                 `protobuf:"fixed64,3,opt,name=first_bundle,json=firstBundle,proto3" json:"first_bundle,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"` // SHA-256 of each bundle's ID and root
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Summary) Reset() {
+	*x = Summary{}
+	mi := &file_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary) ProtoMessage() {}
+
+func (x *Summary) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary.ProtoReflect.Descriptor instead.
+func (*Summary) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Summary) GetBundles() uint32 {
+	if x != nil {
+		return x.Bundles
+	}
+	return 0
+}
+
+func (x *Summary) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Summary) GetFirstBundle() uint64 {
+	if x != nil {
+		return x.FirstBundle
+	}
+	return 0
+}
+
+func (x *Summary) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // Record is a commit record. In the store it is the manifest.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -700,6 +769,7 @@ type Record struct {
 	Pin           bool                   `protobuf:"varint,8,opt,name=pin,proto3" json:"pin,omitempty"`                                      // taken with KEDGE_PIN
 	TakenUnixMs   int64                  `protobuf:"varint,9,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"` // by the clock of its leader
 	Bundles       []*Bundle              `protobuf:"bytes,10,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	Summary       *Summary               `protobuf:"bytes,210,opt,name=summary,proto3" json:"summary,omitempty"` // only in a catalog, and never stored
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,64,opt,name=epoch,proto3" json:"epoch,omitempty"`                               // absent up to release 0.6.0, where it is the ID divided by 10^9
 	EpochNonce    uint64                 `protobuf:"fixed64,60,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`  // of the claim that began its epoch; absent before release 0.4.0
@@ -724,7 +794,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +806,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +819,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Record) GetId() uint64 {
@@ -818,6 +888,13 @@ func (x *Record) GetTakenUnixMs() int64 {
 func (x *Record) GetBundles() []*Bundle {
 	if x != nil {
 		return x.Bundles
+	}
+	return nil
+}
+
+func (x *Record) GetSummary() *Summary {
+	if x != nil {
+		return x.Summary
 	}
 	return nil
 }
@@ -961,7 +1038,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1050,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1063,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetName() string {
@@ -1041,7 +1118,7 @@ type Notices struct {
 
 func (x *Notices) Reset() {
 	*x = Notices{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1130,7 @@ func (x *Notices) String() string {
 func (*Notices) ProtoMessage() {}
 
 func (x *Notices) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1143,7 @@ func (x *Notices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notices.ProtoReflect.Descriptor instead.
 func (*Notices) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Notices) GetGaps() []*Gap {
@@ -1135,7 +1212,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1224,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1237,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Gap) GetAfter() uint64 {
@@ -1224,7 +1301,7 @@ type PinnedCall struct {
 
 func (x *PinnedCall) Reset() {
 	*x = PinnedCall{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1313,7 @@ func (x *PinnedCall) String() string {
 func (*PinnedCall) ProtoMessage() {}
 
 func (x *PinnedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1326,7 @@ func (x *PinnedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedCall.ProtoReflect.Descriptor instead.
 func (*PinnedCall) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PinnedCall) GetId() uint64 {
@@ -1292,7 +1369,7 @@ type MissedPin struct {
 
 func (x *MissedPin) Reset() {
 	*x = MissedPin{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1381,7 @@ func (x *MissedPin) String() string {
 func (*MissedPin) ProtoMessage() {}
 
 func (x *MissedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1394,7 @@ func (x *MissedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedPin.ProtoReflect.Descriptor instead.
 func (*MissedPin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MissedPin) GetBefore() uint64 {
@@ -1405,7 +1482,7 @@ type DurableEntry struct {
 
 func (x *DurableEntry) Reset() {
 	*x = DurableEntry{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1494,7 @@ func (x *DurableEntry) String() string {
 func (*DurableEntry) ProtoMessage() {}
 
 func (x *DurableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1507,7 @@ func (x *DurableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableEntry.ProtoReflect.Descriptor instead.
 func (*DurableEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DurableEntry) GetId() uint64 {
@@ -1493,7 +1570,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1582,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1595,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Unfinished) GetId() uint64 {
@@ -1548,7 +1625,7 @@ type PinNote struct {
 
 func (x *PinNote) Reset() {
 	*x = PinNote{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1637,7 @@ func (x *PinNote) String() string {
 func (*PinNote) ProtoMessage() {}
 
 func (x *PinNote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1650,7 @@ func (x *PinNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinNote.ProtoReflect.Descriptor instead.
 func (*PinNote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PinNote) GetId() uint64 {
@@ -1625,7 +1702,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1714,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1727,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -1700,7 +1777,7 @@ type Patrol struct {
 
 func (x *Patrol) Reset() {
 	*x = Patrol{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1789,7 @@ func (x *Patrol) String() string {
 func (*Patrol) ProtoMessage() {}
 
 func (x *Patrol) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1802,7 @@ func (x *Patrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patrol.ProtoReflect.Descriptor instead.
 func (*Patrol) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Patrol) GetRound() uint32 {
@@ -1810,7 +1887,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1899,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1912,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ledger) GetNumber() uint64 {
@@ -2207,7 +2284,7 @@ type UnknownPins struct {
 
 func (x *UnknownPins) Reset() {
 	*x = UnknownPins{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2296,7 @@ func (x *UnknownPins) String() string {
 func (*UnknownPins) ProtoMessage() {}
 
 func (x *UnknownPins) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2309,7 @@ func (x *UnknownPins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownPins.ProtoReflect.Descriptor instead.
 func (*UnknownPins) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UnknownPins) GetSettled() []uint64 {
@@ -2269,7 +2346,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2358,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2371,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Handover) GetDonors() []string {
@@ -2341,7 +2418,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2430,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2443,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -2483,7 +2560,12 @@ const file_record_proto_rawDesc = "" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xf3\x06\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"t\n" +
+	"\aSummary\x12\x18\n" +
+	"\abundles\x18\x01 \x01(\rR\abundles\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12!\n" +
+	"\ffirst_bundle\x18\x03 \x01(\x06R\vfirstBundle\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\x9e\a\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -2495,7 +2577,8 @@ const file_record_proto_rawDesc = "" +
 	"\x03pin\x18\b \x01(\bR\x03pin\x12\"\n" +
 	"\rtaken_unix_ms\x18\t \x01(\x03R\vtakenUnixMs\x12'\n" +
 	"\abundles\x18\n" +
-	" \x03(\v2\r.kedge.BundleR\abundles\x12\x15\n" +
+	" \x03(\v2\r.kedge.BundleR\abundles\x12)\n" +
+	"\asummary\x18\xd2\x01 \x01(\v2\x0e.kedge.SummaryR\asummary\x12\x15\n" +
 	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x14\n" +
 	"\x05epoch\x18@ \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vepoch_nonce\x18< \x01(\x06R\n" +
@@ -2688,7 +2771,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
@@ -2697,23 +2780,24 @@ var file_record_proto_goTypes = []any{
 	(*Floats)(nil),       // 4: kedge.Floats
 	(*BlowUp)(nil),       // 5: kedge.BlowUp
 	(*Hold)(nil),         // 6: kedge.Hold
-	(*Record)(nil),       // 7: kedge.Record
-	(*Member)(nil),       // 8: kedge.Member
-	(*Notices)(nil),      // 9: kedge.Notices
-	(*Gap)(nil),          // 10: kedge.Gap
-	(*PinnedCall)(nil),   // 11: kedge.PinnedCall
-	(*MissedPin)(nil),    // 12: kedge.MissedPin
-	(*DurableEntry)(nil), // 13: kedge.DurableEntry
-	(*Unfinished)(nil),   // 14: kedge.Unfinished
-	(*PinNote)(nil),      // 15: kedge.PinNote
-	(*Epoch)(nil),        // 16: kedge.Epoch
-	(*Patrol)(nil),       // 17: kedge.Patrol
-	(*Ledger)(nil),       // 18: kedge.Ledger
-	(*UnknownPins)(nil),  // 19: kedge.UnknownPins
-	(*Handover)(nil),     // 20: kedge.Handover
-	(*Lease)(nil),        // 21: kedge.Lease
-	(*Atlas)(nil),        // 22: kedge.Atlas
-	(*Timesheet)(nil),    // 23: kedge.Timesheet
+	(*Summary)(nil),      // 7: kedge.Summary
+	(*Record)(nil),       // 8: kedge.Record
+	(*Member)(nil),       // 9: kedge.Member
+	(*Notices)(nil),      // 10: kedge.Notices
+	(*Gap)(nil),          // 11: kedge.Gap
+	(*PinnedCall)(nil),   // 12: kedge.PinnedCall
+	(*MissedPin)(nil),    // 13: kedge.MissedPin
+	(*DurableEntry)(nil), // 14: kedge.DurableEntry
+	(*Unfinished)(nil),   // 15: kedge.Unfinished
+	(*PinNote)(nil),      // 16: kedge.PinNote
+	(*Epoch)(nil),        // 17: kedge.Epoch
+	(*Patrol)(nil),       // 18: kedge.Patrol
+	(*Ledger)(nil),       // 19: kedge.Ledger
+	(*UnknownPins)(nil),  // 20: kedge.UnknownPins
+	(*Handover)(nil),     // 21: kedge.Handover
+	(*Lease)(nil),        // 22: kedge.Lease
+	(*Atlas)(nil),        // 23: kedge.Atlas
+	(*Timesheet)(nil),    // 24: kedge.Timesheet
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
@@ -2722,41 +2806,42 @@ var file_record_proto_depIdxs = []int32{
 	2,  // 3: kedge.Versions.names:type_name -> kedge.Version
 	4,  // 4: kedge.BlowUp.before:type_name -> kedge.Floats
 	1,  // 5: kedge.Record.bundles:type_name -> kedge.Bundle
-	16, // 6: kedge.Record.ancestry:type_name -> kedge.Epoch
-	8,  // 7: kedge.Record.joined:type_name -> kedge.Member
-	10, // 8: kedge.Record.gaps:type_name -> kedge.Gap
-	11, // 9: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
-	12, // 10: kedge.Record.missed_pins:type_name -> kedge.MissedPin
-	3,  // 11: kedge.Record.versions:type_name -> kedge.Versions
-	22, // 12: kedge.Record.atlas:type_name -> kedge.Atlas
-	4,  // 13: kedge.Record.floats:type_name -> kedge.Floats
-	5,  // 14: kedge.Record.blow_ups:type_name -> kedge.BlowUp
-	6,  // 15: kedge.Record.holds:type_name -> kedge.Hold
-	10, // 16: kedge.Notices.gaps:type_name -> kedge.Gap
-	11, // 17: kedge.Notices.pins:type_name -> kedge.PinnedCall
-	12, // 18: kedge.Notices.missed:type_name -> kedge.MissedPin
-	8,  // 19: kedge.Notices.members:type_name -> kedge.Member
-	13, // 20: kedge.Notices.flaws:type_name -> kedge.DurableEntry
-	16, // 21: kedge.Notices.epoch:type_name -> kedge.Epoch
-	8,  // 22: kedge.Ledger.roster:type_name -> kedge.Member
-	13, // 23: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	10, // 24: kedge.Ledger.gaps:type_name -> kedge.Gap
-	11, // 25: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	12, // 26: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
-	14, // 27: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	15, // 28: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	16, // 29: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	10, // 30: kedge.Ledger.recovered:type_name -> kedge.Gap
-	19, // 31: kedge.Ledger.unknown_pins:type_name -> kedge.UnknownPins
-	17, // 32: kedge.Ledger.patrol:type_name -> kedge.Patrol
-	23, // 33: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
-	20, // 34: kedge.Ledger.handover:type_name -> kedge.Handover
-	23, // 35: kedge.Lease.timesheet:type_name -> kedge.Timesheet
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	7,  // 6: kedge.Record.summary:type_name -> kedge.Summary
+	17, // 7: kedge.Record.ancestry:type_name -> kedge.Epoch
+	9,  // 8: kedge.Record.joined:type_name -> kedge.Member
+	11, // 9: kedge.Record.gaps:type_name -> kedge.Gap
+	12, // 10: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
+	13, // 11: kedge.Record.missed_pins:type_name -> kedge.MissedPin
+	3,  // 12: kedge.Record.versions:type_name -> kedge.Versions
+	23, // 13: kedge.Record.atlas:type_name -> kedge.Atlas
+	4,  // 14: kedge.Record.floats:type_name -> kedge.Floats
+	5,  // 15: kedge.Record.blow_ups:type_name -> kedge.BlowUp
+	6,  // 16: kedge.Record.holds:type_name -> kedge.Hold
+	11, // 17: kedge.Notices.gaps:type_name -> kedge.Gap
+	12, // 18: kedge.Notices.pins:type_name -> kedge.PinnedCall
+	13, // 19: kedge.Notices.missed:type_name -> kedge.MissedPin
+	9,  // 20: kedge.Notices.members:type_name -> kedge.Member
+	14, // 21: kedge.Notices.flaws:type_name -> kedge.DurableEntry
+	17, // 22: kedge.Notices.epoch:type_name -> kedge.Epoch
+	9,  // 23: kedge.Ledger.roster:type_name -> kedge.Member
+	14, // 24: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	11, // 25: kedge.Ledger.gaps:type_name -> kedge.Gap
+	12, // 26: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	13, // 27: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	15, // 28: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	16, // 29: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	17, // 30: kedge.Ledger.epochs:type_name -> kedge.Epoch
+	11, // 31: kedge.Ledger.recovered:type_name -> kedge.Gap
+	20, // 32: kedge.Ledger.unknown_pins:type_name -> kedge.UnknownPins
+	18, // 33: kedge.Ledger.patrol:type_name -> kedge.Patrol
+	24, // 34: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
+	21, // 35: kedge.Ledger.handover:type_name -> kedge.Handover
+	24, // 36: kedge.Lease.timesheet:type_name -> kedge.Timesheet
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2766,14 +2851,14 @@ func file_record_proto_init() {
 	}
 	file_atlas_proto_init()
 	file_timesheet_proto_init()
-	file_record_proto_msgTypes[7].OneofWrappers = []any{}
+	file_record_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

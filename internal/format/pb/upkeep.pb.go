@@ -42,6 +42,8 @@ type Upkeep struct {
 	//	*Upkeep_UnknownPins
 	//	*Upkeep_Thin
 	//	*Upkeep_Unthin
+	//	*Upkeep_Summarize
+	//	*Upkeep_Expand
 	//	*Upkeep_GiveUp
 	//	*Upkeep_Named_
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
@@ -221,6 +223,24 @@ func (x *Upkeep) GetUnthin() uint64 {
 	return 0
 }
 
+func (x *Upkeep) GetSummarize() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_Summarize); ok {
+			return x.Summarize
+		}
+	}
+	return 0
+}
+
+func (x *Upkeep) GetExpand() *Record {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_Expand); ok {
+			return x.Expand
+		}
+	}
+	return nil
+}
+
 func (x *Upkeep) GetGiveUp() uint64 {
 	if x != nil {
 		if x, ok := x.Op.(*Upkeep_GiveUp); ok {
@@ -303,6 +323,14 @@ type Upkeep_Unthin struct {
 	Unthin uint64 `protobuf:"varint,91,opt,name=unthin,proto3,oneof"`
 }
 
+type Upkeep_Summarize struct {
+	Summarize uint64 `protobuf:"varint,211,opt,name=summarize,proto3,oneof"` // see Summary
+}
+
+type Upkeep_Expand struct {
+	Expand *Record `protobuf:"bytes,212,opt,name=expand,proto3,oneof"` // undoes that, with the manifest
+}
+
 type Upkeep_GiveUp struct {
 	GiveUp uint64 `protobuf:"varint,210,opt,name=give_up,json=giveUp,proto3,oneof"` // see Ledger.given_up
 }
@@ -340,6 +368,10 @@ func (*Upkeep_UnknownPins) isUpkeep_Op() {}
 func (*Upkeep_Thin) isUpkeep_Op() {}
 
 func (*Upkeep_Unthin) isUpkeep_Op() {}
+
+func (*Upkeep_Summarize) isUpkeep_Op() {}
+
+func (*Upkeep_Expand) isUpkeep_Op() {}
 
 func (*Upkeep_GiveUp) isUpkeep_Op() {}
 
@@ -669,7 +701,7 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xbf\b\n" +
+	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\x8a\t\n" +
 	"\x06Upkeep\x12(\n" +
 	"\x04lose\x18\x01 \x01(\v2\x12.kedge.Upkeep.LoseH\x00R\x04lose\x12%\n" +
 	"\x05found\x18\x02 \x01(\v2\r.kedge.RecordH\x00R\x05found\x12+\n" +
@@ -686,7 +718,9 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x12give_up_unfinished\x18\v \x01(\bH\x00R\x10giveUpUnfinished\x128\n" +
 	"\funknown_pins\x18\xdc\x01 \x01(\v2\x12.kedge.UnknownPinsH\x00R\vunknownPins\x12\x14\n" +
 	"\x04thin\x18Z \x01(\x04H\x00R\x04thin\x12\x18\n" +
-	"\x06unthin\x18[ \x01(\x04H\x00R\x06unthin\x12\x1a\n" +
+	"\x06unthin\x18[ \x01(\x04H\x00R\x06unthin\x12\x1f\n" +
+	"\tsummarize\x18\xd3\x01 \x01(\x04H\x00R\tsummarize\x12(\n" +
+	"\x06expand\x18\xd4\x01 \x01(\v2\r.kedge.RecordH\x00R\x06expand\x12\x1a\n" +
 	"\agive_up\x18\xd2\x01 \x01(\x04H\x00R\x06giveUp\x12+\n" +
 	"\x05named\x18P \x01(\v2\x13.kedge.Upkeep.NamedH\x00R\x05named\x1a.\n" +
 	"\x04Lose\x12\x0e\n" +
@@ -751,13 +785,14 @@ var file_upkeep_proto_depIdxs = []int32{
 	5,  // 9: kedge.Upkeep.mended:type_name -> kedge.Upkeep.Files
 	10, // 10: kedge.Upkeep.patrolled:type_name -> kedge.Patrol
 	11, // 11: kedge.Upkeep.unknown_pins:type_name -> kedge.UnknownPins
-	6,  // 12: kedge.Upkeep.named:type_name -> kedge.Upkeep.Named
-	12, // 13: kedge.Upkeep.Named.versions:type_name -> kedge.Versions
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 12: kedge.Upkeep.expand:type_name -> kedge.Record
+	6,  // 13: kedge.Upkeep.named:type_name -> kedge.Upkeep.Named
+	12, // 14: kedge.Upkeep.Named.versions:type_name -> kedge.Versions
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -782,6 +817,8 @@ func file_upkeep_proto_init() {
 		(*Upkeep_UnknownPins)(nil),
 		(*Upkeep_Thin)(nil),
 		(*Upkeep_Unthin)(nil),
+		(*Upkeep_Summarize)(nil),
+		(*Upkeep_Expand)(nil),
 		(*Upkeep_GiveUp)(nil),
 		(*Upkeep_Named_)(nil),
 	}

@@ -37,7 +37,7 @@ func checkDecision(w *world, l *leader, entry *pb.Entry) {
 	if k := cat.Find(lost); k != nil && !k.PassedOver && !w.fact(k.Record.Id).excused && intactInStore(w, k) {
 		w.violate("checkpoint %d was given up, though the store has all of it", k.Record.Id)
 	}
-	if k := cat.Find(lost); k != nil && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return rottedOn(w, cat.Members, b.Id) }) {
+	if k := cat.Find(lost); k != nil && slices.ContainsFunc(bundlesOf(w, k), func(b *pb.Bundle) bool { return rottedOn(w, cat.Members, b.Id) }) {
 		w.fact(k.Record.Id).excused = true
 	}
 	for _, g := range w.groups {
@@ -136,7 +136,7 @@ func rottedOn(w *world, members []*pb.Member, bundle uint64) bool {
 
 // counts reports whether a leader may rely on k in place of an older checkpoint.
 func (w *world) counts(l *leader, k *pb.Checkpoint) bool {
-	for position, b := range k.Record.Bundles {
+	for position, b := range bundlesOf(w, k) {
 		if l.domains(holds(b, false)) == 0 && !w.drained[ledger.BundleKey(k.Dir, position, b.Id)] {
 			return false
 		}
@@ -145,7 +145,7 @@ func (w *world) counts(l *leader, k *pb.Checkpoint) bool {
 }
 
 func intactInStore(w *world, k *pb.Checkpoint) bool {
-	for position, b := range k.Record.Bundles {
+	for position, b := range bundlesOf(w, k) {
 		if !w.goodInStore(ledger.BundleKey(k.Dir, position, b.Id)) {
 			return false
 		}

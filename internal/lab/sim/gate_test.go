@@ -25,7 +25,7 @@ func checkLastCopy(w *world, l *leader, n *node, bundle uint64) {
 	}
 	for _, k := range cat.Checkpoints {
 		id := k.Record.Id
-		position := slices.IndexFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return b.Id == bundle })
+		position := slices.IndexFunc(bundlesOf(w, k), func(b *pb.Bundle) bool { return b.Id == bundle })
 		if position < 0 || !k.Durable() || id <= cat.Released || elsewhere >= enough {
 			continue
 		}

@@ -86,7 +86,7 @@ func (w *world) start(n *node) {
 	w.logf("start %s", n.name)
 	hello := &pb.Hello{Name: n.name, Domain: n.domain, Incarnation: w.rand.Uint64() | 1, ControlAddress: n.name, Allocation: w.allocation, Diskless: n.diskless, Disk: n.id, Settings: w.settings}
 	n.up = true
-	n.process = process{hello: hello, watcher: &epoch.Watcher{Hello: hello, Rand: w.rand}, down: &pb.Down{}, tasks: map[uint64]*pb.TaskReport{}}
+	n.process = process{hello: hello, watcher: &epoch.Watcher{Hello: hello, Rand: w.rand, SpareBundles: w.spareBundles}, down: &pb.Down{}, tasks: map[uint64]*pb.TaskReport{}}
 	if a := n.allocation; a != nil {
 		hello.Allocation, hello.Settings, n.watcher.TakeOver, n.watcher.Dead = a.name, a.settings, true, w.dead(n)
 	}

@@ -81,6 +81,9 @@ plant backup-believes-nodes control/catalog/foreign.go 's/return record.Foreign 
 plant backup-repeats-ids control/epoch/claim.go 's/, epochAt(how.now))/)/'
 plant epoch-outlives-its-ids control/catalog/ids.go 's/if c.left() > 0 {/if true {/' TestAnEpochEndsWhenItsIDsDo
 plant unpin-gives-up-the-rule control/catalog/commands.go 's/ && !k.InStore() && !reach.Whole(k) {/ {/' TestOnlyAnUnpinOfWhatIsOutOfReachGivesItUp
+plant summary-loses-its-copies control/coordinator/copies/summarized.go 's/return s.listed\[call{h.Run, h.Seq}\] > 0/return false/' TestACopyOfASummarizedCheckpointStaysUntilTheStoreIsLookedAt
+plant summary-never-expanded control/coordinator/summaries/summaries.go 's/case k.Summarized() && needed:/case false:/' TestASummaryIsListedAndRolledBackToAsItsRecordWas
+plant summary-takes-any-manifest format/pb/summary.go 's/return s == nil || /return true || /' TestASummaryTakesNoOtherManifestForItsOwn
 plant restart-taken-for-backup control/epoch/claim.go 's/EndEpoch(claim, number-1)/EndEpoch(claim, number-2)/'
 plant members-unwitnessed control/coordinator/confirm/confirm.go 's/needed.members = w.rosters.unlogged(w.cat)/needed.members = nil/'
 plant members-unheard-of control/coordinator/fleet/roster.go 's/if !witness.joining {/if true {/' TestANodeThatOnlyANoticeNamesJoinsTheRoster

@@ -44,6 +44,7 @@ type world struct {
 
 	settings              *pb.Settings
 	size, keepers         int
+	spareBundles          int // for catalog.NewSpare
 	storeSpeed, taskTicks int
 	allocation, location  string
 	twist                 twist

@@ -44,6 +44,7 @@ type Config struct {
 	Interval     time.Duration // if set, only the leader's average load is measured, over this time
 	Cores        int           // that each voter may use; 0 for all
 	Keep         int           // if set, only the leader's memory is measured, once it keeps so many checkpoints
+	Durable      bool          // with Keep: the store keeps them, and not the nodes
 }
 
 // Result holds the figures, in seconds unless named otherwise.
@@ -99,7 +100,11 @@ func Measure(ctx context.Context, config Config) (*Result, error) {
 	}
 	args := []string{"--nodes", fmt.Sprint(config.Nodes + voterCount)}
 	if config.Keep != 0 {
-		config.Repeats, args = config.Keep, append(args, "--keep", fmt.Sprint(config.Keep))
+		flag := "--keep"
+		if config.Durable {
+			flag = "--keep-durable"
+		}
+		config.Repeats, args = config.Keep, append(args, flag, fmt.Sprint(config.Keep))
 	}
 	result := &Result{Nodes: config.Nodes, Shards: config.Nodes * config.RanksPerNode}
 	return result, local.InTempDir(ctx, config.Dir, func(dir string) error {
@@ -143,6 +148,11 @@ func (s *swarm) exercise(ctx context.Context, voters *local.Cluster, result *Res
 		}
 		result.Committed, result.Saved = append(result.Committed, committed.Seconds()), append(result.Saved, saved.Seconds())
 		time.Sleep(s.config.Pause)
+		if s.config.Durable {
+			if _, err := voters.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true}); err != nil {
+				return err
+			}
+		}
 	}
 	after, err := leaderStat(ctx, voters, result)
 	if err != nil {

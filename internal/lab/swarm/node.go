@@ -1,11 +1,13 @@
 package swarm
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 
 const (
 	bundleBytes = 40e9
+	bundleEnd   = "KEDGEBDL"
 	// taskTime is how long a store of 500 GB/s takes over a bundle that packs to half.
 	taskTime = 40 * time.Millisecond
 )
@@ -97,7 +100,7 @@ func (n *node) Obey(orders *pb.Orders) {
 	for _, t := range orders.Tasks {
 		if n.tasks[t.Id] == nil {
 			n.tasks[t.Id] = &pb.TaskReport{Id: t.Id}
-			go n.work(t.Id)
+			go n.work(t)
 		}
 	}
 	if o := n.runOrders(orders); o != nil {
@@ -114,13 +117,21 @@ func (n *node) Obey(orders *pb.Orders) {
 }
 
 // work ends a task when its turn at the store is over, unless it has been cancelled.
-func (n *node) work(id uint64) {
-	n.swarm.store.Lock()
-	defer n.swarm.store.Unlock()
-	time.Sleep(taskTime)
+// If checkpoints are to become durable, it takes no time, and leaves as much of a file as the leader looks at.
+func (n *node) work(t *pb.Task) {
+	report := &pb.TaskReport{Id: t.Id, Done: true, BytesDone: bundleBytes}
+	if !n.swarm.config.Durable {
+		n.swarm.store.Lock()
+		defer n.swarm.store.Unlock()
+		time.Sleep(taskTime)
+	} else if t.Kind == pb.Task_DRAIN {
+		if err := n.swarm.files.Put(context.Background(), t.StoreKey, strings.NewReader(bundleEnd)); err != nil {
+			report.Error = err.Error()
+		}
+	}
 	n.change(func() {
-		if n.tasks[id] != nil {
-			n.tasks[id], n.written = &pb.TaskReport{Id: id, Done: true, BytesDone: bundleBytes}, n.written+bundleBytes/2
+		if n.tasks[t.Id] != nil {
+			n.tasks[t.Id], n.written = report, n.written+bundleBytes/2
 		}
 	})
 }

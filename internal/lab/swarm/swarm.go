@@ -38,6 +38,7 @@ type swarm struct {
 	runs    int
 	// store takes one bundle at a time.
 	store sync.Mutex
+	files store.Store
 	// lastReport is when a node last began to report a partner's copy.
 	lastReport atomic.Pointer[time.Time]
 }
@@ -54,6 +55,7 @@ func (s *swarm) join(ctx context.Context, members *errgroup.Group, voters *local
 	if err != nil {
 		return err
 	}
+	s.files = st
 	tls, err := creds.Load(ctx, st)
 	if err != nil {
 		return err

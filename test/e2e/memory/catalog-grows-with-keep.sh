@@ -1,12 +1,13 @@
 #!/bin/bash
-# A leader of 256 emulated nodes keeps 2 checkpoints, and another keeps 80. The difference is projected to 8,192 nodes with --keep 1000.
-# Wrong: the catalog alone would outgrow promise 7's 384 MiB. Right: it would not. With CONTROL=1 it is not projected.
+# A leader of 256 emulated nodes keeps 20 durable checkpoints, and another keeps 140.
+# Wrong: it has every record at hand, so its peak grows by about 40 MB. With 8,192 nodes and 1,000 checkpoints, that comes to 10 GB.
+# Right (promise 7): the peak is the same, but for its noise. The coordinator's tests measure the heap exactly. With CONTROL=1 both keep 20.
+# Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh"
-measure() { "$K" bench control --dir "$T" --nodes 256 --keep "$1" --pause 1ms --json >"$1.json"; }
+measure() { "$K" bench control --dir "$T" --nodes 256 --keep "$2" --durable --pause 1ms --json >"$1.json"; }
 peak() { python3 -c 'import json, sys; print(int(json.load(sys.stdin)["leader_peak_mb"]))' <"$1.json"; }
-await measure 2
-await measure 80
-grown=$(($(peak 80) - $(peak 2)))
-control || grown=$((grown * 8192 * 1000 / (256 * 78)))
-((grown <= 402)) || wrong "the leader went from $(peak 2) to $(peak 80) MB, which comes to $grown MB"
-right "the catalog takes $grown MB"
+kept=140; ! control || kept=20
+await measure few 20
+await measure many $kept
+(($(peak many) - $(peak few) < 20)) || wrong "the leader went from $(peak few) to $(peak many) MB"
+right "the leader went from $(peak few) to $(peak many) MB"

@@ -86,6 +86,8 @@ type Room interface {
 	NoteShortage(a *Attempt, skip *pb.Skip)
 	// FullFor returns the node that has left a piece nowhere to go since the given time, or nil.
 	FullFor(p Piece, since time.Time) *fleet.Node
+	// LeaderFull reports whether the leader has no memory for another record until a drain ends.
+	LeaderFull() bool
 	// Waiting counts the checkpoints that stay on the nodes only because the store owes them to the rule.
 	Waiting() int
 }

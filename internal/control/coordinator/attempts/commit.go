@@ -183,6 +183,12 @@ func (at *Attempts) tryCommit(run *pb.Run, a *Attempt, room Room) bool {
 	}
 	at.noteCrawls(a)
 	switch {
+	case ready >= int(run.Size) && !run.Stop && room.LeaderFull():
+		if !a.required || min(at.term.Since(t.called), at.term.Since(t.drained)) > at.term.AttemptDeadline() {
+			a.skip = &pb.Skip{Cause: "store", Detail: "the leader has no memory for the record of another checkpoint until one reaches the store; " +
+				"lower --keep, or see in `kedge status` why the store is slow"}
+		}
+		return false
 	case ready >= int(run.Size) && !t.storeOnly:
 		committed := at.commit(run, a, t, at.copies.Safe)
 		if committed {

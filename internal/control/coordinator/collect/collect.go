@@ -85,6 +85,7 @@ func (co *Collector) Step() {
 		co.term.Log(entry)
 	}
 	retention := co.retention()
+	co.fitRecords(retention.Local)
 	co.kept = retention
 	co.thinDrain()
 	for _, id := range retention.Collect {
@@ -144,7 +145,8 @@ func (co *Collector) lackedByStore() map[uint64]bool {
 
 // stays reports whether a copy is of a checkpoint that stays on the nodes.
 func (co *Collector) stays(h *pb.Holding) bool {
-	return co.copies.IsNeeded(h.Bundle) || co.copies.IsLacking(h.Bundle) || slices.ContainsFunc(co.missingPins, func(p *pb.PinnedCall) bool { return p.RunId == h.Run && p.Seq == h.Seq })
+	return co.copies.IsNeeded(h.Bundle) || co.copies.IsLacking(h.Bundle) || co.copies.Summaries.MayInclude(h) ||
+		slices.ContainsFunc(co.missingPins, func(p *pb.PinnedCall) bool { return p.RunId == h.Run && p.Seq == h.Seq })
 }
 
 // garbage reports whether a copy is of no checkpoint that stays on the nodes,

@@ -45,9 +45,12 @@ func (d *Desk) clean(r *request) poll {
 		case !catalog.Secure(newest) || d.cat.Policy().NextDrain(d.copies.Whole) != nil || !d.cat.Flushed(d.cat.Version) || slices.ContainsFunc(d.cat.Checkpoints, d.work.Regaining):
 			return nil
 		}
+		if slices.ContainsFunc(d.cat.Checkpoints, d.copies.Summaries.Awaited) {
+			return nil
+		}
 		// Until the release, damage in the store can be mended from the nodes, even from those that are away now.
 		held := slices.DeleteFunc(slices.Clone(d.cat.Checkpoints), func(k *pb.Checkpoint) bool {
-			return !k.Durable() || k.Lost() || !d.copies.IsLocal(k.Record.Id) && !slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return len(d.copies.Holders(b)) > 0 })
+			return !k.Durable() || k.Lost() || k.Summarized() || !d.copies.IsLocal(k.Record.Id) && !slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return len(d.copies.Holders(b)) > 0 })
 		})
 		if r.verification == nil || slices.ContainsFunc(held, func(k *pb.Checkpoint) bool { return !slices.Contains(verified, k) }) {
 			d.inspector.Close(r.verification)

@@ -2,6 +2,7 @@
 package commands
 
 import (
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -26,13 +27,15 @@ import (
 type poll func() *pb.Answer
 
 type request struct {
-	id           uint64
-	command      *pb.Command
-	poll         poll
-	version      uint64 // must be confirmed before the answer goes out
-	asked        time.Time
-	draining     uint64
-	verification *inspect.Verification
+	id               uint64
+	command          *pb.Command
+	poll             poll
+	version          uint64 // must be confirmed before the answer goes out
+	asked            time.Time
+	draining         uint64
+	verification     *inspect.Verification
+	records          []uint64 // the checkpoints whose bundles it needs
+	bytes, bytesDone int64    // that it verifies, apart from the verification in hand
 }
 
 // Desk has the requests that wait for their answers.
@@ -122,6 +125,23 @@ func (d *Desk) DrainWishes() (wishes []storework.Wish) {
 	return wishes
 }
 
+// RecordWishes returns the checkpoints whose bundles requests need.
+func (d *Desk) RecordWishes() (ids []uint64) {
+	for _, r := range d.requests {
+		ids = append(ids, r.records...)
+	}
+	return ids
+}
+
+// awaitsRecord has k's record at hand for r, and reports whether that has yet to be read. k may be nil.
+func (d *Desk) awaitsRecord(r *request, k *pb.Checkpoint) bool {
+	if k != nil && !slices.Contains(r.records, k.Record.Id) {
+		r.records = []uint64{k.Record.Id}
+		d.term.StepAgain()
+	}
+	return k.Summarized() && !k.Lost()
+}
+
 // fullStatus adds what only the requests know.
 func (d *Desk) fullStatus(brief bool) *pb.Status {
 	s := d.reporter.Status(brief)
@@ -136,6 +156,7 @@ func (d *Desk) fullStatus(brief bool) *pb.Status {
 	s.UnsupervisedMs = min(d.term.Since(d.supervised), d.term.Since(d.term.Started())).Milliseconds()
 	d.handover.Describe(s, d.supervised)
 	for _, r := range d.requests {
+		s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+r.bytes, s.VerifyBytesDone+r.bytesDone
 		if v := r.verification; v != nil {
 			s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+v.Bytes(), s.VerifyBytesDone+v.BytesDone()
 		}
@@ -173,6 +194,11 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 		return nil
 	case r.poll == nil && (d.runs.AwaitsJudgement(r.command.RunId) || verb == pb.Command_ROLLBACK && d.attempts.SavingPin(r.asked)):
 		return nil
+	}
+	if r.poll == nil && r.command.Verb == pb.Command_ROLLBACK {
+		if source, _ := d.cat.Named(r.command, d.reach()); d.awaitsRecord(r, source) {
+			return nil
+		}
 	}
 	if r.poll == nil {
 		// The barrier proves that this is still the leader, and the confirmation that its epoch stands.

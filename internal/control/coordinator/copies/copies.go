@@ -30,6 +30,8 @@ type Place struct {
 
 // Copies is who has what, from the live nodes' own reports.
 type Copies struct {
+	Summaries Summaries
+
 	cat   catalog.Catalog
 	term  *term.Term
 	fleet *fleet.Fleet
@@ -62,6 +64,7 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles) *Copies {
 		surplusAt: map[Place]int{}, lastAt: map[Place]int{}, homeAt: map[Place]int{},
 	}
 	c.staying, c.needed, c.seemedLost = listing{}, map[uint64]int{}, map[uint64]bool{}
+	c.Summaries = Summaries{c, map[call]int{}, map[call]int{}}
 	c.term.Watch(c.follow)
 	return c
 }
@@ -80,7 +83,10 @@ func (c *Copies) TakeChanges(n *fleet.Node, changed *pb.UpChanges) {
 		if !found {
 			c.copies[h.Bundle] = slices.Insert(list, i, Held{n, h})
 			delete(c.rotten, h.Bundle)
+		} else {
+			countDown(c.Summaries.held, call{list[i].Run, list[i].Seq})
 		}
+		c.Summaries.held[call{h.Run, h.Seq}]++
 		if !found || list[i].Synced != h.Synced || list[i].Lent != h.Lent || list[i].InTheWay != h.InTheWay || list[i].Inherited != h.Inherited || !bytes.Equal(list[i].Root, h.Root) {
 			c.noteMoved(h.Bundle)
 		}
@@ -98,6 +104,11 @@ func (c *Copies) RemoveCopies(n *fleet.Node, holdings []*pb.Holding) {
 }
 
 func (c *Copies) remove(n *fleet.Node, bundle uint64) {
+	for _, h := range c.copies[bundle] {
+		if h.Node == n {
+			countDown(c.Summaries.held, call{h.Run, h.Seq})
+		}
+	}
 	if rest := slices.DeleteFunc(c.copies[bundle], func(h Held) bool { return h.Node == n }); len(rest) > 0 {
 		c.copies[bundle] = rest
 	} else {

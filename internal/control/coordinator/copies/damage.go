@@ -166,10 +166,12 @@ func (c *Copies) NoteFlaws(k *pb.Checkpoint, positions []uint32, manifest bool, 
 }
 
 func describeFiles(k *pb.Checkpoint, positions []uint32) string {
-	switch len(positions) {
-	case 0:
+	switch {
+	case len(positions) == 0:
 		return "the manifest"
-	case 1:
+	case len(positions) == 1 && k.Summarized():
+		return "a bundle"
+	case len(positions) == 1:
 		return fmt.Sprintf("bundle %016x", k.Record.Bundles[positions[0]].Id)
 	}
 	return fmt.Sprint(len(positions), " bundles")

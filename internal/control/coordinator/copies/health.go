@@ -68,6 +68,9 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 		homes = c.homes(k)
 	}
 	c.examined += len(k.Record.Bundles)
+	if s := k.Record.Summary; s != nil {
+		f.bytes, f.exposed, f.unreachable = s.Bytes, int(s.Bundles), len(k.Health.Bad)
+	}
 	for i, b := range k.Record.Bundles {
 		f.bytes += b.Bytes
 		home := homes[b.Id]

@@ -83,6 +83,8 @@ func (c *Copies) follow(entry *pb.Entry) {
 	case *pb.Entry_Upkeep:
 		switch upkeep := op.Upkeep.Op.(type) {
 		case *pb.Upkeep_Patrolled, *pb.Upkeep_Swept_:
+		case *pb.Upkeep_Summarize:
+			c.relist = true
 		case *pb.Upkeep_Thin:
 			c.due[upkeep.Thin] = true
 		default:
@@ -175,6 +177,10 @@ func countDown[K comparable](counts map[K]int, key K) {
 }
 
 func (c *Copies) list(record *pb.Record) {
+	if record.Summary != nil {
+		c.Summaries.listed[callOf(record)]++
+		c.TouchCopies(record)
+	}
 	c.due[record.Id] = true
 	for _, b := range record.Bundles {
 		c.lookAgainAt(b.Id)
@@ -185,6 +191,9 @@ func (c *Copies) list(record *pb.Record) {
 }
 
 func (c *Copies) unlist(record *pb.Record) {
+	if record.Summary != nil {
+		countDown(c.Summaries.listed, callOf(record))
+	}
 	delete(c.seemedLost, record.Id)
 	c.due[record.Id] = true
 	for _, b := range record.Bundles {
@@ -198,6 +207,9 @@ func (c *Copies) unlist(record *pb.Record) {
 
 // TouchCopies says that what is to become of a checkpoint's copies may have changed.
 func (c *Copies) TouchCopies(record *pb.Record) {
+	if record.Summary != nil {
+		c.Summaries.touch(record)
+	}
 	for _, b := range record.Bundles {
 		for _, h := range c.copies[b.Id] {
 			h.Node.TouchCopy(b.Id)

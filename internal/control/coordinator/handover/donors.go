@@ -109,7 +109,7 @@ func (h *Handover) atStake(k *pb.Checkpoint) bool {
 
 // storeProven reports whether the store is shown to have each kept checkpoint of which the donors have the nodes' last copies.
 func (h *Handover) storeProven() bool {
-	proven := true
+	proven := !slices.ContainsFunc(h.cat.Checkpoints, h.copies.Summaries.Awaited)
 	for _, k := range h.cat.Checkpoints {
 		id := k.Record.Id
 		if !h.needsProof(k) {

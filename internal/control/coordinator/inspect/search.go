@@ -70,7 +70,7 @@ func (in *Inspector) FinishReread(job *storejob.ReadManifest) {
 	if s := in.searches[job.Entry.Id]; s != nil {
 		s.running--
 	}
-	if job.Record != nil && in.cat.Find(job.Entry.Id).Lost() {
+	if k := in.cat.Find(job.Entry.Id); job.Record != nil && k.Lost() && k.Record.Summary.Admits(job.Record) {
 		in.term.Log(catalog.Mended(&pb.Upkeep_Files{Id: job.Entry.Id, Manifest: true}))
 		in.copies.NoteFound(job.Record)
 	}

@@ -84,7 +84,7 @@ func (rp *Reporter) Info(k *pb.Checkpoint) *pb.CheckpointInfo {
 	info := &pb.CheckpointInfo{
 		Id: r.Id, Step: r.Step, State: leave.State(rp.copies.SeemsLost(k)), Pinned: rp.cat.Pinned(r.Id), PassedOver: k.PassedOver, Parent: r.Parent,
 		Label: r.Label, PinNote: catalog.PinNote(rp.cat.Next, r.Id), Job: r.Job, Size: r.Size, Bytes: h.Bytes(), StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
-		Bundles: uint32(len(r.Bundles)), BundlesUnreachable: uint32(h.Unreachable()), ClockMs: r.ClockMs, Versions: r.Versions,
+		Bundles: uint32(r.BundleCount()), BundlesUnreachable: uint32(h.Unreachable()), ClockMs: r.ClockMs, Versions: r.Versions,
 	}
 	if rp.copies.IsLocal(r.Id) {
 		info.BundlesShort, info.BundlesUnsynced = uint32(len(h.Short())), uint32(h.Unsynced())

@@ -64,7 +64,7 @@ func (w *Work) startLook(k *pb.Checkpoint) {
 	}
 	l.running, l.began = true, w.term.Now()
 	if w.looking++; k.InStore() {
-		w.term.AskStore(&storejob.Look{Dir: k.Dir, Record: k.Record})
+		w.term.AskStore(&storejob.Look{Stored: w.cat.Stored, Dir: k.Dir, Record: k.Record})
 	} else {
 		w.term.AskStore(&storejob.Resume{Dir: k.Dir, Record: k.Record})
 	}
@@ -116,6 +116,7 @@ func (w *Work) StepFlaws() {
 		switch {
 		case k.Lost():
 			w.Regaining(k)
+		case k.Summarized(): // it is expanded first
 		case k.Health.Unsearched:
 			w.LookedAt(k, w.term.Now())
 		case len(k.Health.Bad) > 0:

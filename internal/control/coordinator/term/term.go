@@ -18,6 +18,10 @@ type Config struct {
 	Keepers int
 	// TaskStall is how long a task may stand still; 0 means timing.TaskStall.
 	TaskStall time.Duration
+	// SpareBundles is for catalog.NewSpare.
+	SpareBundles int
+	// MostBundles is how many the checkpoints on the nodes may have in all; 0 means as many as the leader has memory for.
+	MostBundles int
 	// Heir says that the last leader handed over in good health, so every node is on its way.
 	Heir bool
 	// SheetHeard is when this node applied the catalog's timesheet, or zero if that came with the catalog.
