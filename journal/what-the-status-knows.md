@@ -38,6 +38,16 @@ When the leader's own node freezes, the 3 s until the next leader are booked as 
 
 The sheet has one function through which all time moves, and that now also multiplies by the nodes held. So dating a turn back corrects the node-hours with it. `kedge run` gives the count, since only it knows which dead nodes the scheduler still charges for. The leader adds a successor's nodes from when their agents connect, and the donors' until they are released. The job's first start-up is in the node-hours, both as held and as needed, and is still no part of the runtime. A sheet of an earlier release is taken to have had no spares, and says so.
 
+`test/measure/runtime-lost.sh` now counts the nodes from outside too. These are one run each, on a busy machine, from the store after the end:
+
+| Job | Time lost, outside | Kedge's error | Its error in node-hours |
+|---|---|---|---|
+| Library, with eight faults and stops | 65.7 s | -0.9% | -0.4% |
+| The same, watched | 66.5 s | -2.7% | -0.2% |
+| Three hand-overs, and two resumes on the same nodes | 16.6 s | -7.4% | -2.6% |
+
+The last misses about half a second at each exit of `kedge run`, in which its agents end.
+
 ## The page
 
 The timeline's "only those kept" filtered the last 1,024 events. Making up rows for older checkpoints would have squeezed the timeline into its last pixel for a pin of last month, so a table of the leader's list replaced it.
