@@ -96,7 +96,7 @@ func (r *runner) reportEnd(ctx context.Context, result Result, err error) {
 }
 
 // watchCredentials warns in the job's log of credentials that the next allocation's agents would refuse, until ctx ends.
-func (r *runner) watchCredentials(ctx context.Context, location string) {
+func watchCredentials(ctx context.Context, location string, emit func(Event)) {
 	var told string
 	for rpc.Sleep(ctx, tick.Until(lookAtCredentialsEvery)) {
 		var barred error
@@ -108,7 +108,7 @@ func (r *runner) watchCredentials(ctx context.Context, location string) {
 			told = ""
 		} else if barred.Error() != told {
 			told = barred.Error()
-			r.emit(Event{Kind: "agents", Text: "the job goes on, but no agent can start until this is mended: " + told})
+			emit(Event{Kind: "agents", Text: "the job goes on, but no agent can start until this is mended: " + told})
 		}
 	}
 }

@@ -119,7 +119,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { operator.Watch(ctx, r.Store, r.wake) })
-	background.Go(func() { r.watchCredentials(ctx, r.Store) })
+	background.Go(func() { watchCredentials(ctx, r.Store, r.emit) })
 	// Only the agents that it started are known to have Slurm's names.
 	statuses := make(chan *pb.Status)
 	if r.inSlurm() && r.site.agents != nil {

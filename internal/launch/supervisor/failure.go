@@ -164,10 +164,10 @@ func (s *supervisor) fail(cause string, crash bool) {
 	}
 }
 
-func (s *supervisor) lastFailure() Failure {
-	f := s.failure
-	if s.failures > 0 && !facts.Progressed(s.before, s.last) {
-		f.InARow = s.failures
+// counted returns f with the failures in a row, which a save ends.
+func (f Failure) counted(inARow int, before, last *pb.Status) Failure {
+	if inARow > 0 && !facts.Progressed(before, last) {
+		f.InARow = inARow
 	}
 	return f
 }

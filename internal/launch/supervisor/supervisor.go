@@ -123,7 +123,7 @@ func (s *supervisor) Decide(o Observation) Decision {
 	if s.phase == settling {
 		s.settle()
 	}
-	s.out.Shortage, s.out.Surplus = s.shortage(), s.surplus()
+	s.out.Shortage, s.out.Surplus = s.shortage(), s.layout.surplus(s.Observation, s.phase == running)
 	return s.out
 }
 
@@ -148,7 +148,8 @@ func (s *supervisor) run() *pb.RunStatus {
 
 func (s *supervisor) History() History {
 	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took,
-		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to, Unfinished: s.Unfinished, Reached: s.Reached, Failure: s.lastFailure()}
+		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to, Unfinished: s.Unfinished, Reached: s.Reached,
+		Failure: s.failure.counted(s.failures, s.before, s.last)}
 }
 
 func (s *supervisor) Calm(while time.Duration) bool {

@@ -19,26 +19,26 @@ type Surplus struct {
 }
 
 // surplus is empty at any doubt, and the nodes are then called back.
-func (s *supervisor) surplus() (surplus Surplus) {
-	if s.Nodes == nil || !facts.Tells(s.Status) || s.Status.StoreError != "" || len(s.layout.down(s.Status)) > 0 {
+func (l *layout) surplus(o Observation, running bool) (surplus Surplus) {
+	if o.Nodes == nil || !facts.Tells(o.Status) || o.Status.StoreError != "" || len(l.down(o.Status)) > 0 {
 		return surplus
 	}
 	whole := true
-	for _, c := range s.Status.Checkpoints {
+	for _, c := range o.Status.Checkpoints {
 		if c.State == "lost" || c.BundlesUnreachable > 0 {
 			return surplus
 		}
 		whole = whole && c.BundlesShort == 0
 	}
-	nodes, domains := facts.ByName(s.Status), map[string]bool{}
-	for _, n := range s.Status.Nodes {
+	nodes, domains := facts.ByName(o.Status), map[string]bool{}
+	for _, n := range o.Status.Nodes {
 		if n.Up {
 			domains[n.Hello.GetDomain()] = true
 		}
 	}
-	for _, name := range s.Nodes {
+	for _, name := range o.Nodes {
 		n := nodes[name]
-		if n == nil || n.Up || !s.layout.used[name] || slices.Contains(s.layout.slots, name) {
+		if n == nil || n.Up || !l.used[name] || slices.Contains(l.slots, name) {
 			continue
 		}
 		secondDomain := len(domains) < 2 && !domains[n.Hello.GetDomain()]
@@ -46,7 +46,7 @@ func (s *supervisor) surplus() (surplus Surplus) {
 		if secondDomain || unrepaired {
 			continue
 		}
-		if surplus.Replaced = append(surplus.Replaced, name); whole && n.Forgotten && s.phase == running {
+		if surplus.Replaced = append(surplus.Replaced, name); whole && n.Forgotten && running {
 			surplus.Free = append(surplus.Free, name)
 		}
 	}

@@ -35,6 +35,6 @@ func TestAReplacedNodeIsGivenBackOnlyIfNothingNeedsIt(t *testing.T) {
 			{Hello: &pb.Hello{Name: "b", Domain: "west"}, Up: true},
 		}}
 		test.change(s.Status)
-		require.Equal(t, test.want, s.surplus(), name)
+		require.Equal(t, test.want, s.layout.surplus(s.Observation, s.phase == running), name)
 	}
 }
