@@ -13,3 +13,5 @@ Script: `test/e2e/backup/backup-at-once-repeats-ids.sh`.
 **Fix.** An epoch has a million IDs, and not a billion, so its number can be [the time of its claim](../epochs-and-the-clock.md), to 60 ms.
 
 **Tests.** The script passes, and so does `backup-from-before-recover-lowers-ids.sh`. Both fail on 0.6.0. The simulation now demands that IDs rise across every backup, and catches the planted bug `backup-repeats-ids`.
+
+**What came with the fix.** `commands-take-a-step.sh` checks that each command takes `--step` in place of the longer IDs. `last-release-refuses-timed-epochs.sh` checks that 0.6.0 refuses a store which has them.

@@ -9,3 +9,5 @@ Scripts: `test/e2e/watch/packed-as-node-is-lost.sh`, which a model wrote for wha
 **Fix.** The rows are in [a spare](../watched-outputs-by-rule.md#always-keep-a-spare) before their set is saved, or before the first launch if the job began with them.
 
 **Cost.** Outputs take twice their room until the program exits with 0, and each save copies and syncs its new rows.
+
+**Earlier releases.** `old-spares-come-back.sh` checks that the spares which 0.6.0 left beside an output still restore it.
