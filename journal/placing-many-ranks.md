@@ -96,6 +96,8 @@ An earlier version of the script kept one controller for all launches. At 8,192 
 
 The large path also ran real MPI jobs. With `MaxListed` set to 1 by hand, the tests of `test/slurm` lost their nodes and ended exactly under srun, two programs, a heterogeneous job, a script, and Open MPI's `mpirun` with one program and with two. Only the expected hosts had to be changed.
 
+Three of them were also run that way on Slurm 25.05.8. Two programs and the heterogeneous job passed. `TestSrunWithNodesInAScript` failed before it reached the model: its script begins with a plain `srun -N 1`, which that release sent to the dead node. The manual warns of that. With `kedge launch` before that srun too, it passed. The test is unchanged, so it may fail on 25.05.
+
 ## What it gives up
 
 - A watched job of this size is refused if it has spares and appends to outputs on its nodes' disks. It is also refused if its restart files are there, and its nodes would have different numbers of ranks or CPUs. Slurm would choose which get more, and a rank that misses its file may begin again in silence.
