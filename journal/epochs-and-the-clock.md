@@ -47,6 +47,7 @@ Every file now has version 2, since 0.6.0 would multiply a timed epoch by 10^9. 
 ## When an epoch's IDs run out
 
 With 100,000 left, the leader ends the epoch, and runs go on in the next, as after any restart of the cluster. That takes the store. If the store stays down until the last ID is gone, calls are skipped. `TestAnEpochEndsWhenItsIDsDo` shows both.
+The simulation also runs with epochs that end after four IDs. At first they went on doing so after the faults had stopped, and 6 of 150 seeds never finished a drain. That takes an epoch that is shorter than a drain, and a real one has at least 500,000 saves.
 
 ## What is left
 

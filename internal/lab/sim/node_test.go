@@ -160,6 +160,7 @@ func (w *world) seekLeader(n *node) {
 			if view.Claimed.State != nil {
 				g := &group{cat: view.Claimed, voters: []*pb.Voter{{Name: n.name, Incarnation: n.hello.Incarnation, Address: n.name}}, orphaned: w.now, founded: w.now}
 				checkClaim(w, g)
+				spendIDs(w, g.cat)
 				w.groups = append(w.groups, g)
 				w.lead(g, n)
 			}

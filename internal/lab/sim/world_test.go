@@ -44,7 +44,8 @@ type world struct {
 
 	settings              *pb.Settings
 	size, keepers         int
-	spareBundles          int // for catalog.NewSpare
+	idsPerEpoch           uint64 // if set, each epoch runs low after so many
+	spareBundles          int    // for catalog.NewSpare
 	storeSpeed, taskTicks int
 	allocation, location  string
 	twist                 twist
