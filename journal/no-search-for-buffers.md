@@ -44,3 +44,5 @@ A descriptor with no known file may have a buffer that Kedge has missed, so it i
 | Follow only files whose names are an output's | A link or a descriptor has another name, and a file of `--output` has no declaration. |
 
 Nothing is installed until the job has an output. After that, every file that the program opens for writing costs a look at the young objects.
+
+That look first took 2.5 ms, and the first version had a bug. It filtered the objects through `itertools.tee`, which is itself among the youngest, and so stored itself. That cycle kept up to 57 objects alive until the next collection. A file that the program had let go of stayed open, and another thread that was building a tuple got a `SystemError`. A timing with the collector off showed it, and two tests now guard it. With no `tee`, and a look at the newest 32 objects first, an `open` and `close` take about 50 µs in place of 9, with ten million objects as with one.

@@ -12,6 +12,7 @@ import gc
 import gzip
 import io
 import itertools
+import operator
 import os
 import sys
 import weakref
@@ -28,6 +29,8 @@ _COMPRESSOR = gzip.GzipFile.__mro__[1]  # the base of the files of bz2, lzma and
 _UNDECLARED_FILE, _COMPRESSED_FILE, _ANY_LENGTH, _NEVER_WRITTEN = -3, -2, 0, 2**63 - 1
 # Only a program that has turned the collector off has so many young objects.
 _MANY_OBJECTS = 50_000
+# A file that is being made is nearly always among so many of the newest.
+_FEW_OBJECTS = 32
 
 
 def _descriptor(file: io.IOBase) -> int:
@@ -36,10 +39,17 @@ def _descriptor(file: io.IOBase) -> int:
     return -1
 
 
-def _files_among(*generation: int) -> Iterator[io.IOBase]:
-    """Give this to list, which then runs no Python code. Another thread could not resize a tuple while it is listed."""
-    objects, again = itertools.tee(itertools.chain.from_iterable(itertools.starmap(gc.get_objects, [generation])))
-    return itertools.chain(itertools.compress(objects, map(_ANY_FILE.__subclasscheck__, map(type, again))))
+def _files_among(*generation: int, newest: int = 0) -> Iterator[io.IOBase]:
+    """Give this to list, which then runs no Python code, and lets go of all other objects before it returns.
+
+    Another thread could not resize a tuple while that is listed, and a file that stayed listed would not be closed.
+    """
+    lists = map(operator.itemgetter(slice(-newest, None)), itertools.starmap(gc.get_objects, [generation]))
+    # Each comes once as itself, and once for its type. A tee would store itself, and isinstance runs a proxy's code.
+    twice: Iterator[Any] = itertools.chain.from_iterable(
+        map(itertools.repeat, itertools.chain.from_iterable(lists), itertools.repeat(2))
+    )
+    return itertools.compress(twice, map(_ANY_FILE.__subclasscheck__, map(type, twice)))
 
 
 def _promotions() -> int:
@@ -75,6 +85,8 @@ class _Files:
     def _writable(self, reference: weakref.ref[io.IOBase]) -> bool:
         self._note_newest()
         file = reference()
+        for below in "buffer", "raw":  # each would ask the next, and so look again
+            file = getattr(file, below, None) or file
         return file is None or type(file).writable(file)
 
     def _note(self, objects: Iterable[Any]) -> bool:
@@ -91,7 +103,8 @@ class _Files:
 
     def _note_newest(self) -> None:
         """A collection may have aged the file since it was allocated."""
-        found = self._note(list(_files_among(0))) or self._note(list(_files_among(1)))
+        looks = (0, _FEW_OBJECTS), (0, 0), (1, 0)
+        found = any(self._note(list(_files_among(generation, newest=newest))) for generation, newest in looks)
         if not found and self._promotions != _promotions():
             self._note(list(_files_among()))
         self._promotions = _promotions()

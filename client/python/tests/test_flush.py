@@ -6,6 +6,8 @@ import gc
 import io
 import logging
 import os
+import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import kedge
@@ -98,3 +100,24 @@ def test_a_followed_file_still_says_whether_it_is_writable(k, tmp_path):
         assert not reader.writable()
     with pytest.raises(ValueError, match="closed"):
         writer.writable()
+
+
+@pytest.mark.usefixtures("collector")
+def test_a_file_that_the_program_lets_go_of_is_closed_at_once(k, tmp_path):
+    path = k.output_path(tmp_path / "rows")
+    open(path, "a").write("1\n")  # noqa: SIM115
+    assert path.read_text() == "1\n"
+
+
+def test_opening_a_file_leaves_another_threads_tuple_alone(k, tmp_path):
+    path = k.output_path(tmp_path / "rows")
+    interval = sys.getswitchinterval()
+    sys.setswitchinterval(1e-6)
+    try:
+        with ThreadPoolExecutor() as pool:
+            tuples = pool.submit(lambda: all(tuple(i for i in range(300)) for _ in range(5000)))
+            while not tuples.done():
+                open(path, "a").close()
+            assert tuples.result()
+    finally:
+        sys.setswitchinterval(interval)
