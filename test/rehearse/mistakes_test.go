@@ -3,6 +3,8 @@ package rehearse_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"halyard.example/kedge/test/testenv"
 )
 
@@ -22,6 +24,29 @@ func TestALoadedCopyMustBeAssignedBack(t *testing.T) {
 	model := testenv.Path("test/rehearse/testdata/masked.py")
 	rehearse(t, t.TempDir(), env, 0, "EXACT", "--", "/usr/bin/python3", model, "assign")
 	rehearse(t, t.TempDir(), env, 20, `"u"`, "--", "/usr/bin/python3", model)
+}
+
+func TestAnOwnBufferMustBeFlushed(t *testing.T) {
+	t.Parallel()
+	env := []string{"PYTHONPATH=" + testenv.Path("client/python"), "PYTHONDONTWRITEBYTECODE=1"}
+	model := testenv.Path("test/rehearse/testdata/gathered.py")
+	rehearse(t, t.TempDir(), env, 0, "EXACT", "--", "/usr/bin/python3", model, "flush")
+	rehearse(t, t.TempDir(), env, 20, `output "rows" differs`, "--", "/usr/bin/python3", model)
+}
+
+func TestAScriptMustNotHoldAnOutput(t *testing.T) {
+	t.Parallel()
+	env := []string{"PYTHONPATH=" + testenv.Path("client/python"), "PYTHONDONTWRITEBYTECODE=1"}
+	try := func(opens string, status int, says string) {
+		dir := t.TempDir()
+		script := testenv.Command(t, "sh", testenv.Path("test/rehearse/testdata/annotate.sh"), opens)
+		script.Dir = dir
+		require.NoError(t, script.Start())
+		defer func() { _, _ = script.Cancel(), script.Wait() }()
+		rehearse(t, dir, env, status, says, "--", "/usr/bin/python3", testenv.Path("test/rehearse/testdata/annotated.py"))
+	}
+	try("late", 0, "EXACT")
+	try("early", 20, `output "rows" differs`)
 }
 
 // writeSets is the frame of a watched model, which defines write. It waits for the save of each set that the next has finished.
