@@ -81,6 +81,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.BoolVar(&o.Watch.Flushed, "output-flushed", false, "with --watch: COMMAND flushes every --output before each set; needed for one that is rarely written")
 	f.StringVar(&o.Watch.Again, "output-again", "",
 		"with --watch: cut or keep the saved record of an --output, if COMMAND writes its {time} again on resuming")
+	f.Var(&o.Outputs, "outputs", "after the store has moved: whether the outputs that the job had finished are its own, or those of a job that this one is a copy of")
 	f.StringVar(&o.hosts, "hosts", "", "run on these hosts, separated by commas; in Slurm, some of the job's")
 	f.StringVar(&o.hostfile, "hostfile", "", "start agents on the hosts in this file, one a line")
 	f.StringVar(&o.shell, "shell", "", "the command that reaches a host, such as ssh")

@@ -47,11 +47,15 @@ func (s *site) keepOutputs() (*outputs.Guard, error) {
 	if err != nil {
 		return nil, err
 	}
-	keeper, err := outputs.New(roll, s.Watch.Output)
-	if err == nil && store.IsPath(location) {
-		keeper.NoteStore(location)
+	guard, err := outputs.New(roll, s.Watch.Output)
+	if err != nil {
+		return nil, err
 	}
-	return keeper, err
+	if store.IsPath(location) {
+		guard.NoteStore(location)
+	}
+	guard.NoteOwner(s.Outputs)
+	return guard, nil
 }
 
 // setOutputsAside returns a result if the job has to stop instead. To launch it anyway might cost the saved rows.

@@ -48,6 +48,7 @@ type Config struct {
 	Ensemble  Ensemble
 	Rehearsal bool             // which must not leave this machine by a remote shell
 	Watch     watched.Patterns // the files of a program that does not call Kedge
+	Outputs   outputs.Owner    // of the finished outputs, if the job has been moved or copied
 
 	Store      string // not needed with LocalDir
 	LocalDir   string

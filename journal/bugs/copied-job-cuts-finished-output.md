@@ -21,3 +21,5 @@ Script: `test/privileged/outputs/copied-job-cuts-finished-output.sh`.
 **Cost.** After a store has been moved, a finished output is cut only when the job names it again.
 
 **Elsewhere.** That works without `kedge run` too. The branch's own file has a name that the checkpoint lacks, so it begins empty, as the manual says.
+
+**Since 0.6.0.** The branch is [asked whose the file is](carried-store-keeps-abandoned-rows.md), and the script answers.

@@ -10,9 +10,17 @@
  * the course for its inode and the checkpoint call's number for its chain, and names the directory in which the rank opened Kedge. */
 struct finish {
   struct mark mark;
-  uint64_t note; /* the first's is the job's site. Another's is 1 if the file may be that of a job of which this is a copy. */
+  uint64_t note; /* the first's is the job's site. Another's is one of the values below. */
   char name[];   /* absolute, and padded to a whole word */
 };
+
+/* Whose a finished file is. A store that has been carried elsewhere looks like a copy of the job, so only the user can tell. */
+enum { OWN_FILE, DOUBTED_FILE, OTHERS_FILE };
+
+static uint64_t answer_doubt(uint64_t note) {
+  const char *answer = note == DOUBTED_FILE ? kdg_env("KEDGE_OUTPUTS") : NULL;
+  return !answer ? note : !strcmp(answer, "own") ? OWN_FILE : !strcmp(answer, "others") ? OTHERS_FILE : note;
+}
 
 static uint64_t finish_bytes(const char *name) { return kdg_up(sizeof(struct finish) + strlen(name) + 1, sizeof(uint64_t)); }
 
@@ -73,7 +81,7 @@ int kdg_note_finish(kedge_t *k, const char *name, const struct mark *mark) {
   struct finishes list;
   bool whole = begin_finishes(k, &list);
   FOR_FINISHES(f, &k->outputs->finished) whole = whole && (!strcmp(f->name, name) || append_finish(&list, f->name, f->mark, f->note));
-  whole = whole && (!mark || append_finish(&list, name, *mark, 0));
+  whole = whole && (!mark || append_finish(&list, name, *mark, OWN_FILE));
   return replace_finishes(k, list, whole);
 }
 
@@ -146,8 +154,9 @@ static bool merge_finishes(const kedge_t *k, const struct item *saved, struct fi
     if (taken) continue;
     struct mark *known = kdg_finished_mark(&(struct finishes){all->bytes, merged}, moved); /* from another rank that has added to it */
     if (known && (known->bytes < f->mark.bytes || known->held & HELD_BY_OTHERS)) *known = f->mark;
-    whole = whole && (known || append_finish(all, moved, f->mark, f->note || !(stayed || came)));
-    if (came && !has_version(moved) && has_version(f->name)) whole = whole && append_finish(all, f->name, f->mark, 1); /* perhaps only the rank has moved */
+    whole = whole && (known || append_finish(all, moved, f->mark, answer_doubt(f->note || stayed || came ? f->note : DOUBTED_FILE)));
+    if (came && !has_version(moved) && has_version(f->name)) /* perhaps only the rank has moved */
+      whole = whole && append_finish(all, f->name, f->mark, answer_doubt(DOUBTED_FILE));
   }
   return whole;
 }
@@ -243,6 +252,15 @@ static int guard_finish(kedge_t *k, struct run_file *b, struct mark mark) {
   return code;
 }
 
+static int check_no_doubt(kedge_t *k, const struct run_file *b, const struct finish *f) {
+  struct finding again = kdg_listed_finding(b->name, f->mark);
+  bool begun_anew = again.listed && !again.found;
+  if (f->note != DOUBTED_FILE || begun_anew || !is_disturbed(b, f->mark, again)) return KEDGE_OK;
+  return kdg_fail(k, KEDGE_EMISMATCH, "the job has been moved or copied, and its finished output \"%s\" has changed since the checkpoint. If that file is "
+                  "this job's, give `kedge run --outputs own` once, to have it cut back. If it is another job's, give `--outputs others`. "
+                  "Without `kedge run`, set KEDGE_OUTPUTS to that word", b->name);
+}
+
 int kdg_guard_finishes(kedge_t *k) {
   char why[KEDGE_ERROR_BYTES];
   struct finishes all;
@@ -251,6 +269,7 @@ int kdg_guard_finishes(kedge_t *k) {
     struct run_file *b = NULL;
     bool found = !code && !(f->mark.held & HELD_BY_OTHERS) && !kdg_new_run_file(f->name, k->run, NO_RANK, &b, why);
     bool unnamed = found && !hand_to_own_output(k, b, f->mark);
+    if (unnamed) code = check_no_doubt(k, b, f);
     if (unnamed && f->note) f->mark.held |= UNGUARDED, leave_mark_on_file(b, kdg_stint_of(k).course + 1, f->mark);
     if (unnamed && !f->note) code = guard_finish(k, b, f->mark);
     else free(b);

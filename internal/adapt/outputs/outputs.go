@@ -35,6 +35,7 @@ type Guard struct {
 	given      []pattern
 	dir        string // from which they are named
 	storeInode string // empty if it is not known
+	owner      Owner
 	register   *register
 	striking   sync.WaitGroup // the job does not wait for this, since the store may hang
 
@@ -84,6 +85,9 @@ func (k *Guard) Env() []string {
 	env := []string{"KEDGE_OUTPUT_ROLL=" + k.register.own.dir, "KEDGE_OUTPUT_STORE=" + k.storeInode}
 	for i, p := range k.given {
 		env = append(env, fmt.Sprintf("KEDGE_OUTPUT_%d=%s", i, p), fmt.Sprintf("%s%d=%s", realPrefix, i, p.resolved(k.dir)))
+	}
+	if k.owner != "" {
+		env = append(env, "KEDGE_OUTPUTS="+string(k.owner))
 	}
 	return append(env, "KEDGE_OUTPUT_DIR="+k.dir, process.StarterEnv())
 }
