@@ -172,9 +172,6 @@ bool kdg_remove(struct items *items, const char *name);
 void kdg_free_items(struct items *items);
 void kdg_list(struct list *list, const char *name);
 
-/* notes.c: see also history.h. */
-static inline bool kdg_is_own(const struct stat *info, const char *beside) { return kedge_is_own(info, beside); }
-
 /* io_thread.c */
 struct io_thread *kdg_new_io_thread(void);
 bool kdg_await_idle(struct io_thread *c, int64_t deadline);

@@ -68,12 +68,11 @@ int kdg_create_like(const char *path, int source) {
   return errno = error, -1;
 }
 
-/* A mount may show the user's files under another ID, which only a new one reveals. */
 bool kdg_make_own_directory(const char *path, mode_t mode) {
   struct stat info;
   if (!mkdir(path, mode & 0755)) return kdg_sync_directory(path);
   if (errno != EEXIST || lstat(path, &info)) return false;
-  if (!S_ISDIR(info.st_mode) || !kdg_is_own(&info, path)) return errno = S_ISDIR(info.st_mode) ? EPERM : ENOTDIR, false;
+  if (!S_ISDIR(info.st_mode) || !kedge_is_own(&info, path)) return errno = S_ISDIR(info.st_mode) ? EPERM : ENOTDIR, false;
   if (info.st_mode & 022) chmod(path, info.st_mode & 07755); /* release 0.5.0 left that to the umask */
   return true;
 }

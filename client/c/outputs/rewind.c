@@ -265,7 +265,7 @@ static int open_examined(const struct past *p, int version, const struct stat *i
     if (made >= 0 || errno != EEXIST) return made;
   }
   int fd = open(p->file, O_WRONLY | O_APPEND | O_CLOEXEC | O_NONBLOCK | (p->fd < 0 ? O_CREAT : 0), 0600);
-  if (fd < 0 || (!fstat(fd, &own) && (p->fd < 0 ? !own.st_size && kdg_is_own(&own, p->file) : own.st_ino == info->st_ino))) return fd;
+  if (fd < 0 || (!fstat(fd, &own) && (p->fd < 0 ? !own.st_size && kedge_is_own(&own, p->file) : own.st_ino == info->st_ino))) return fd;
   close(fd);
   return errno = ESTALE, -1;
 }

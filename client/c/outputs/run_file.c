@@ -114,7 +114,7 @@ static int check_neighbours(const struct run_file *b, char *text) {
     char path[RUN_FILE_PATH_BYTES];
     struct stat info;
     const char *neighbour = kinds[i] ? kdg_name_beside(b, kinds[i], path) : i ? b->seed_note : b->home;
-    if (lstat(neighbour, &info) || kdg_is_own(&info, b->place)) continue;
+    if (lstat(neighbour, &info) || kedge_is_own(&info, b->place)) continue;
     kdg_say(text, KEDGE_EINVAL, "%s belongs to another user; have it removed, or give the output \"%s\" another name or directory", neighbour, b->name);
     return errno = EPERM, KEDGE_EINVAL;
   }

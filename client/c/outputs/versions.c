@@ -62,7 +62,7 @@ static void close_twins(struct twins *t) { kdg_close(&t->named.fd), kdg_close(&t
 /* A file that has been emptied keeps its stamp and its rights. One that has been made anew says nothing of who may read the saved rows. */
 static bool follow_rights(struct run_file *b, const struct twins *t, const struct version *source, int own) {
   if (t->named.fd >= 0 && kdg_has_stamp(t->named.fd)) source = &t->named;
-  bool owned = source->fd >= 0 && kdg_is_own(&source->info, b->place);
+  bool owned = source->fd >= 0 && kedge_is_own(&source->info, b->place);
   b->t.has_rights = owned && t->named.fd >= 0;
   return source->fd < 0 || (owned ? kdg_copy_rights : kdg_limit_rights)(source->fd, own);
 }

@@ -98,6 +98,7 @@ func TestTheFileThatHadAGivenNameNoLongerHasItsRows(t *testing.T) {
 }
 
 func TestAFirstLaunchWaitsForTheRoll(t *testing.T) {
+	t.Chdir(t.TempDir()) // for the shelter
 	roll, name := filepath.Join(t.TempDir(), "store", "roll"), filepath.Join(t.TempDir(), "out")
 	k, err := New(roll, nil)
 	require.NoError(t, err)
@@ -164,6 +165,7 @@ func TestAFormerOutputIsTidiedAtTheEnd(t *testing.T) {
 }
 
 func TestALaterEpochsOutputIsMovedOnlyOnTheStoresWord(t *testing.T) {
+	t.Chdir(t.TempDir()) // for the shelter
 	roll, dir := filepath.Join(t.TempDir(), "roll"), t.TempDir()
 	name := filepath.Join(dir, "out")
 	enrol(t, roll, name)
@@ -180,4 +182,14 @@ func TestALaterEpochsOutputIsMovedOnlyOnTheStoresWord(t *testing.T) {
 	answer = nil
 	require.NoError(t, k.SetAside(t.Context(), 1, epoch))
 	require.NoFileExists(t, name)
+}
+
+func TestBashMakesTheNamesFromAPatternsWord(t *testing.T) {
+	for _, p := range []pattern{"rows", "STDOUT.{rank:4}", "it's $(a `b`) {rank} !x", "/0/{rank}0"} {
+		for _, ranks := range []int{1, 12} {
+			out, err := exec.CommandContext(t.Context(), "bash", "-c", `printf '%s\n' `+p.shellWord("/a job", ranks)).Output()
+			require.NoError(t, err)
+			require.Equal(t, strings.Join(p.names("/a job", ranks), "\n")+"\n", string(out))
+		}
+	}
 }
