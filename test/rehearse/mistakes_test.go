@@ -34,6 +34,14 @@ func TestAnOwnBufferMustBeFlushed(t *testing.T) {
 	rehearse(t, t.TempDir(), env, 20, `output "rows" differs`, "--", "/usr/bin/python3", model)
 }
 
+func TestATableMustNotBeRewrittenAfterTheLoad(t *testing.T) {
+	t.Parallel()
+	env := []string{"PYTHONPATH=" + testenv.Path("client/python"), "PYTHONDONTWRITEBYTECODE=1"}
+	model := testenv.Path("test/rehearse/testdata/trimmer.py")
+	rehearse(t, t.TempDir(), env, 0, "EXACT", "--output", "table", "--", "/usr/bin/python3", model, "appends")
+	rehearse(t, t.TempDir(), env, 20, `output "table" differs`, "--output", "table", "--", "/usr/bin/python3", model)
+}
+
 func TestAScriptMustNotHoldAnOutput(t *testing.T) {
 	t.Parallel()
 	env := []string{"PYTHONPATH=" + testenv.Path("client/python"), "PYTHONDONTWRITEBYTECODE=1"}

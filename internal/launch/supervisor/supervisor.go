@@ -173,7 +173,7 @@ func (s *supervisor) supervise() {
 		s.noteEnd()
 	}
 	s.relaunch = cmp.Or(s.Relaunch, s.relaunch)
-	if s.Exit != nil && s.relaunch != "" && !s.Exit.isFinal(s.NoRetry) {
+	if s.Exit != nil && s.relaunch != "" { // its status comes of that refusal, so --no-retry does not apply
 		s.Exit = &Exit{Failure: s.relaunch, Code: -1}
 	}
 	s.clean = s.Exit != nil && s.Exit.Failure == ""

@@ -1,6 +1,6 @@
 #!/bin/bash
 # After its load, a Fortran model opens two files of --output with no POSITION, so it writes from their start. It is dry, so all rows are alike.
-# The job saves at step 4, and is extended to step 8. There is no fault.
+# The job saves at step 4, and is extended to step 8. There is no fault. As in a rehearsal, the model's own failures are final.
 # Wrong: the new rows are taken for the saved ones that they replace, and are dropped. The job ends with 0.
 # Right (promise 15): each file has eight rows. CONTROL=1 has the files opened to append.
 # Needs: gfortran
@@ -29,7 +29,7 @@ program gauge
 end program
 END
 build "$T/model.f90"
-run_flags+=(--ranks 1 --max-failures 1 --output rain.txt --output rain.bin)
+run_flags+=(--ranks 1 --max-failures 1 --no-retry 1 --output rain.txt --output rain.bin)
 run -- ../model first || no_setup "the first run"
 run -- ../model second || wrong "status $?"
 [ "$(wc -c <rain.txt) $(wc -c <rain.bin)" = "32 32" ] || wrong "status 0, and the files have $(wc -c rain.*)"
