@@ -14,7 +14,7 @@ The program sees the file that an unbroken run would have. `client/c/outputs/see
 3. If the seed had rows and the checkpoint has none, or the reverse, the program may have decided wrongly. The restore fails, and the job is relaunched once.
 4. If the program rewrites the file after its restore, nothing tells its new rows from saved ones that it has copied. The rank makes `NAME.kedge-bare`, which turns steps 1 and 2 off, and the job is relaunched once.
 
-Kedge never looks at what the bytes mean.
+Kedge never looks at what the bytes mean. Neither relaunch counts as a crash, and `--no-retry` does not prevent it. In 0.6.0 it did, but a rehearsal gives that flag, and would have called a right program's restart bad.
 
 ## What the first prototype lacked
 A model built it, and 97 of 109 related scripts passed. These were found by reading it, and each now has a test.
@@ -68,4 +68,6 @@ A unit keeps its own position and length. A probe changed the file under a unit 
 ## What it gives up
 A program that insists on a new file now fails at its first resume. `kedge run` then prints the `touch` command that makes `NAME.kedge-bare`. No earlier launch can tell, since the first has no seed. A job for which 0.6.0 has made that file keeps it.
 
-With `NAME.kedge-bare`, a header that is written after the restore comes again at each launch. The message that announces the file says so. That also befalls a program which trims its table after the restore, and writes a header only if the table is missing. To tell it from one that writes equal rows would take a second trial launch.
+With `NAME.kedge-bare`, a header that is written after the restore comes again at each launch. The message that announces the file says so. That also befalls a program which trims its table after the restore, and writes a header only if the table is empty. To tell it from one that writes equal rows would take a second trial launch. `TestATableMustNotBeRewrittenAfterTheLoad` shows that a rehearsal finds it.
+
+[What the rules for outputs cost](what-the-rules-for-outputs-cost.md) has the figures.

@@ -13,3 +13,5 @@ Script: `test/privileged/outputs/unused-stream-pause.sh`. A model found it as it
 **Fix.** [No call searches for buffers](../no-search-for-buffers.md). In a process that has C++ file streams, a C stream for an output is refused until it is declared.
 
 **Test.** The script now declares the output if its first call is refused, and both calls together must be brief. Release 0.6.0 fails it.
+
+`unused-given-stream.sh` tries the way on for a file of `--output`.
