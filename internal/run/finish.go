@@ -39,7 +39,9 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 		r.awaitRelease(ctx, err == nil && result.Outcome == Finished)
 	}
 	if !result.Ousted && (h.Launches > 0 || r.TakeOver && !result.Elsewhere && facts.HeldBy(r.last, r.site.allocation)) { // or else the outputs are another `kedge run`'s to move
-		r.adviseOnSeeds(h, result)
+		if advice := r.site.outputs.AdviceOnSeeds(); advice != "" && mayHaveRefusedSeeds(h, result) {
+			r.emit(Event{Kind: "output", Text: advice})
+		}
 		err = cmp.Or(err, r.putOutputsInPlace(ctx, h.RunID, err == nil && result.Outcome == Finished, result.Durable != nil))
 	}
 	if !result.Ousted && h.Launches > 0 && result.Outcome == Stopped && result.Durable == nil && !r.watching() {

@@ -121,15 +121,10 @@ func (r *runner) putOutputsInPlace(ctx context.Context, run string, finished, sa
 	return r.awaitOutputs(ctx, len(r.signalsSoFar()), r.site.outputs.DeleteSpares)
 }
 
-// adviseOnSeeds is for a program that insists on a new file. It may stop with any status, even before it has opened Kedge.
-func (r *runner) adviseOnSeeds(h supervisor.History, result Result) {
+// mayHaveRefusedSeeds is for a program that insists on a new file. It may stop with any status, even before it has opened Kedge.
+func mayHaveRefusedSeeds(h supervisor.History, result Result) bool {
 	closed := result.Outcome == Finished && h.Run != nil && !h.Unfinished
-	if closed || result.Outcome == Stopped || facts.Progressed(h.Before, h.Last) {
-		return
-	}
-	if advice := r.site.outputs.AdviceOnSeeds(); advice != "" {
-		r.emit(Event{Kind: "output", Text: advice})
-	}
+	return !closed && result.Outcome != Stopped && !facts.Progressed(h.Before, h.Last)
 }
 
 // awaitOutputs gives a move as long as a node would get, or until there are more signals than so many.
