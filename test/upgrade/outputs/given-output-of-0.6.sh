@@ -19,6 +19,7 @@ with kedge.Client("ocean") as k:
             k.save(step, {}, pin=True)
             k.wait(kedge.Level.DURABLE)
 PY
+rm -r "$S"; K=$OLD/bin/kedge new_store
 run_flags+=(--ranks 1 --output table --output log)
 old() { K=$OLD/bin/kedge PYTHONPATH=$OLD/share/kedge/python run -- python3 ../model.py "$@"; }
 old 2 || no_setup "the first run"
