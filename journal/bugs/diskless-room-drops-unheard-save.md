@@ -26,10 +26,12 @@ Without the record, those copies look like those of a call that was never commit
 
 **What the prototype broke.** `diskless-restore-no-room.sh` hung for the whole of a slow drain. There two voters die during a save, and the nodes are full: the last two saved checkpoints, the open call, and the drain's one copy. The next epoch has no record of the last two of those. The drain's copy had been pushed out by newer saves, so it can be neither the newest nor a pin. Each node now remembers that of its copy, and reports it, and that copy goes as before.
 
-The open call's copies stay, since the dead voters may have committed it. If a restore lacks memory beside them, it waits until the checkpoint before is durable and has left the nodes. That costs a drain's time, at 2.65 states, when most voters die during a save. It is reasoned from the sizes, and not measured.
+That alone passed once, and hung in the next run, with one node still full. Probably it had taken a second copy of the open call in a dead partner's place. So the leader also uses each node's report of its last call. A call that some node's ranks never made cannot have been committed, and its copies in memory go too.
+
+If all nodes have made the open call, its copies stay, since the dead voters may have committed it. If a restore lacks memory beside them, it waits until the checkpoint before is durable and has left the nodes. So when most voters die during a save, the restore can now take a drain's time longer. `diskless-restore-waits-beside-open-call.sh` shows that the job then goes on with no person, on 4.4 states that do not compress. By the sizes, 2.65 states that compress to half wait too.
 
 A diskless node takes no call that would leave it too little memory to restore its own ranks, and a save through the store needs no more than that. So a person is needed only if record holders are away, and nodes also get more ranks than they had.
 
 **Not built: writing such copies to the store.** That would end the refusal with no person. But a bundle's key in the store has its checkpoint's ID and its position, and only the absent record has those. The files would need a directory of their own, which the log, the sweep, `kedge recover`, `kedge verify` and a record that comes late must all know of. It would be a second kind of stored checkpoint, with its own rule for deletion, for the sake of a refusal that loses nothing.
 
-**Tests.** The three scripts, and `unknown_test.go`. Two tests that demanded the drop now demand the opposite until a rollback. The simulation no longer accepts a gap for room over a checkpoint that nothing has passed over. Its clusters are too small to have a copy without its record, so the planted bugs are caught by the stories.
+**Tests.** Those scripts, and `unknown_test.go`. Two tests that demanded the drop now demand the opposite until a rollback. The simulation no longer accepts a gap for room over a checkpoint that nothing has passed over. Its clusters are too small to have a copy without its record, so the planted bugs are caught by the stories.

@@ -118,3 +118,19 @@ func TestTheCopiesOfAnEarlierEpochsThinnedDrainAreNotInDoubt(t *testing.T) {
 	s.resume("run2")
 	require.Equal(t, []uint64{77}, s.obeyDrops())
 }
+
+func TestOnlyACallThatSomeNodeNeverMadeIsNotInDoubt(t *testing.T) {
+	s, unknown := overlap(t)
+	s.leave("run1", 77)
+	for _, h := range s.ups[0].Report.Holdings {
+		h.Synced = false
+	}
+	s.loseDisks()
+	s.resume("run2")
+	s.ups[0].Report.LastCall = &pb.LastCall{Run: "run1", Seq: holding(s.ups[0], 77).Seq}
+	s.pass(time.Minute)
+	require.Empty(t, s.obeyDrops())
+	s.ups[1].Report.LastCall = &pb.LastCall{Run: "run1", Seq: holding(s.ups[0], unknown).Seq}
+	s.pass(time.Minute)
+	require.Equal(t, []uint64{77}, s.obeyDrops())
+}

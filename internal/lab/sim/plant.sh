@@ -117,6 +117,7 @@ plant unlogged-pin-pared control/catalog/retain.go 's/lastDurable: why.lastDurab
 plant backlog-hides-slow-node control/coordinator/attempts/late.go 's/ && !slowAtWork {/ \&\& (!slowAtWork || true) {/' TestANodeIsSickForItsOwnPaceWhileEarlierSavesAreOpen
 plant thinned-stays-in-doubt control/coordinator/collect/unknown.go 's/else if h.Thinned {/else if false {/' TestTheCopiesOfAnEarlierEpochsThinnedDrainAreNotInDoubt
 plant restore-gets-no-second-copies control/coordinator/collect/gate.go 's/return g.restoreTakes(other) || /return true || /' TestInAnOutageARestoreGetsTheRoomOfSecondCopiesButOfNoLastOne
+plant last-call-taken-for-unmade control/coordinator/collect/unknown.go 's/h.Seq > made/h.Seq >= made/' TestOnlyACallThatSomeNodeNeverMadeIsNotInDoubt
 
 simulation=TestLittleMemoryCostsOnlyTime
 plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.kept.Pins(id))/& || g.co.shed[id] \&\& !g.soon(d)/'

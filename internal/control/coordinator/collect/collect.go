@@ -36,13 +36,15 @@ type Collector struct {
 	kept       catalog.Retention
 	toldLonger bool // that the store's rule is longer
 
-	inDoubt     bool             // no copy is dropped that is not accounted for
-	collected   map[call]bool    // by this leader, of earlier runs or before the epoch had saved
-	expired     map[uint64]bool  // the bundles that the nodes then had of earlier epochs' ones
-	secure      map[call]bool    // as of the last Review
-	lasting     map[call]bool    // likewise
-	missingPins []*pb.PinnedCall // whose copies stay, though they are of no checkpoint here
-	mayBePins   bool             // so do those of unknown runs, since a rollback was to pin whatever it left
+	inDoubt     bool              // no copy is dropped that is not accounted for
+	collected   map[call]bool     // by this leader, of earlier runs or before the epoch had saved
+	expired     map[uint64]bool   // the bundles that the nodes then had of earlier epochs' ones
+	secure      map[call]bool     // as of the last Review
+	lasting     map[call]bool     // likewise
+	missingPins []*pb.PinnedCall  // whose copies stay, though they are of no checkpoint here
+	mayBePins   bool              // so do those of unknown runs, since a rollback was to pin whatever it left
+	callsMade   map[string]uint64 // by run; see noteCallsMade
+	callsNoted  int               // changes of that
 	strays      map[string]time.Time
 
 	gate gate
@@ -60,7 +62,7 @@ func New(
 		confirmer: wi, runs: ru, work: wk, attempts: at, restores: rs,
 	}
 	co.collected, co.strays, co.sweepDue = map[call]bool{}, map[string]time.Time{}, true
-	co.expired = map[uint64]bool{}
+	co.expired, co.callsMade = map[uint64]bool{}, map[string]uint64{}
 	co.gate = gate{co, map[uint64]*departure{}, map[uint64]*departure{}, map[uint64]bool{}}
 	co.term.ForEachRun(func() { co.roomState = roomState{shed: map[uint64]bool{}} })
 	return co
@@ -117,6 +119,7 @@ func (co *Collector) Step() {
 	co.gate.makeWay()
 	co.gate.followSqueezes()
 	co.inDoubt, co.missingPins, co.mayBePins = co.fleet.RecordsMayBeAway(), co.cat.MissingPins(), co.cat.History().PinsUnknown()
+	co.noteCallsMade()
 }
 
 // restMayCome reports whether nodes that have just begun to join, or that k names and are away, may make it whole.

@@ -14,8 +14,8 @@ type Grounds struct {
 
 	behind, inDoubt, mayBePins, anyRun, runConfirmed bool
 
-	released                                                          uint64
-	missingPins, strayRuns, vanishedRuns, damaged, collected, lacking int
+	released                                                                      uint64
+	missingPins, strayRuns, vanishedRuns, damaged, collected, lacking, callsNoted int
 }
 
 // Review comes before a round of orders.
@@ -27,6 +27,7 @@ func (co *Collector) Review() Grounds {
 		local: co.copies.LocalSet(), secure: co.secure, lasting: co.lasting, thinned: co.thinned,
 		behind: co.fleet.Behind(), inDoubt: co.inDoubt, mayBePins: co.mayBePins, anyRun: co.cat.Run != nil, runConfirmed: co.confirmer.RunConfirmed(), released: co.cat.Released,
 		missingPins: len(co.missingPins), vanishedRuns: co.runs.Vanished(), damaged: co.copies.CountDamaged(), collected: len(co.collected), lacking: co.copies.CountLacking(),
+		callsNoted: co.callsNoted,
 	}
 	for _, due := range co.strays {
 		if co.term.Now().After(due) {

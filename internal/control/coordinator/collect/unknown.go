@@ -21,12 +21,29 @@ func (co *Collector) accountedFor(h *pb.Holding) bool {
 		return true
 	} else if h.Thinned { // newer saves had pushed it out
 		return true
+	} else if made, known := co.callsMade[h.Run]; known && h.Seq > made && !h.Synced {
+		return true
 	}
 	// No restore goes behind a secure checkpoint, and a pin would have left a notice.
 	return co.copies.CommittedBundle(h.Bundle) != nil || co.collected[call{h.Run, h.Seq}] ||
 		slices.ContainsFunc(co.cat.Checkpoints, func(k *pb.Checkpoint) bool {
 			return k.Record.RunId == h.Run && k.Record.Seq > h.Seq && catalog.Secure(k) && !k.PassedOver
 		})
+}
+
+// noteCallsMade takes in how far each run had come on its slowest node. No earlier epoch can have committed a later call,
+// which lacks that node's bundle. That frees only memory: a copy on a disk may be older than the agents, and of a namesake run.
+func (co *Collector) noteCallsMade() {
+	if !co.inDoubt && !co.mayBePins {
+		return
+	}
+	for _, n := range co.fleet.Live() {
+		last := n.Up().GetReport().GetLastCall()
+		if made, known := co.callsMade[last.GetRun()]; last != nil && (!known || last.Seq < made) {
+			co.callsMade[last.Run] = last.Seq
+			co.callsNoted++
+		}
+	}
 }
 
 // HoldsUnknown reports whether n has a copy that stays only because its record may be away.
