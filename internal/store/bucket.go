@@ -65,7 +65,14 @@ func openBucket(name Name) (Store, error) {
 }
 
 func (b *bucket) Properties() Properties {
-	return Properties{KeyFile: b.keyFile, Uploads: b, Beside: b.beside, Way: b.way, AtOnce: callsAtOnce, Exclusive: "make a conditional write", Otherwise: useAnotherServer}
+	expectUsed := func() {
+		b.seen.Store(true)
+		b.used.Store(true)
+	}
+	return Properties{
+		KeyFile: b.keyFile, Uploads: b, Beside: b.beside, ExpectUsed: expectUsed, Way: b.way, AtOnce: callsAtOnce,
+		Exclusive: "make a conditional write", Otherwise: useAnotherServer,
+	}
 }
 
 func (b *bucket) Location(context.Context) (string, error) { return b.location, nil }

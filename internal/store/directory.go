@@ -41,7 +41,10 @@ func newDirectory(root string) *directory {
 }
 
 func (d *directory) Properties() Properties {
-	return Properties{Owners: d, Volume: d, AtOnce: callsAtOnce, Exclusive: "make a hard link", Otherwise: useAnother}
+	return Properties{
+		Owners: d, Volume: d, ExpectUsed: func() { d.saw("log") }, AtOnce: callsAtOnce,
+		Exclusive: "make a hard link", Otherwise: useAnother,
+	}
 }
 
 const (

@@ -17,6 +17,8 @@ type Properties struct {
 	Uploads Uploads
 	// Beside opens the store at another Location on the same server, with the same settings. It is nil if there is no server.
 	Beside func(location string) (Store, error)
+	// ExpectUsed says that agents have used the store, though this one has yet to see it. If it is not there, it has then vanished.
+	ExpectUsed func()
 	// Way has no secret, and lets OpenByWay reach the store from another environment. It is empty if the Location will do.
 	Way string
 	// AtOnce is how many calls Each makes side by side. With 0 it makes them in order, on its own goroutine.

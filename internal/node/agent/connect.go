@@ -55,6 +55,7 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 	if b := <-told; err != nil && b != nil {
 		known = knownStore{Origin: b.Origin, view: epoch.View{Entry: &pb.Ledger{Epoch: b.Epoch, Nonce: b.Nonce}, Addresses: b.Addresses}}
 		known.credentials, err = b.Credentials.Unpack()
+		a.store.Properties().ExpectUsed() // or it would take a bare mount point for a new store, and claim an epoch there
 	}
 	if err != nil {
 		return known, "", err

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The shared file system is unmounted for repair, and a member of an ensemble goes on saving to its three racks. One of its nodes dies, and a spare is free.
 # Wrong: the spare's agent finds no store and exits before it has asked for a briefing, so the member stands still for as long as the outage lasts.
-# Right (ensemble.md): it resumes during the outage. With CONTROL=1 the file system stays mounted, and gives errors.
+# Right (ensemble.md): it resumes during the outage, and writes nothing under the mount point. With CONTROL=1 the file system stays mounted, and gives errors.
 # Needs: fuse3 libfuse3-dev gcc.
 # Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts members
@@ -23,4 +23,5 @@ touch b1.off
 within 60 test -e resumed; resumed=$?
 grep -v "^rank" log | cut -c1-300
 [ $resumed = 0 ] || wrong "a minute after its node died, the member has not resumed on the free spare"
+control || [ ! -e view/store ] || wrong "the spare has made a second store under the mount point"
 right "it resumed during the outage"

@@ -12,7 +12,7 @@ for ((step = KEDGE_RESTORED_STEP + 1; step <= 11; step++)); do
 done
 M
 chmod +x model
-printf '[run]\nwatch = restart.{step}\noutput = "results={step} "\n' >"$T/kedge.conf"
+printf '[run]\nwatch = restart.{step}\nstart-from = none\ncheck = 5\noutput = "results={step} "\n' >"$T/kedge.conf"
 export KEDGE_CONFIG=$T/kedge.conf
 run -- ./model; [ "$? $(wc -l <results)" = "0 11" ] || no_setup "the job does not finish"
 control && unset KEDGE_CONFIG
