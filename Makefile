@@ -19,7 +19,8 @@ RACE   ?=
 # Packages tested at once. Most start several clusters.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : n < 16 ? 4 : n / 4)))
 # The scripts that `make test` runs, and how many at once. They mostly wait. Some Go tests measure pauses, so the scripts start after those.
-SCRIPTS ?= test/e2e
+# The CI also runs the few that -short leaves out.
+SCRIPTS ?= -short test/e2e
 SCRIPT_JOBS ?= $(shell echo $$(($$(nproc) * 3 / 2)))
 PLANT_JOBS ?= $(shell echo $$((($$(nproc) + 1) / 2)))
 

@@ -27,20 +27,24 @@ func main() {
 	verbose := flag.Bool("v", false, "print the output of scripts that pass, too")
 	release := flag.String("release", "", "test this `version`, such as 0.4, and not the working tree")
 	stall := flag.Duration("stall", 0, "freeze parts of each script for this long, at random, to find what depends on the machine's speed (needs root)")
+	short := flag.Bool("short", false, "leave out the scripts that take a minute, or that write gigabytes")
 	flag.Parse()
-	if err := runAll(flag.Args(), *release, *jobs, *stall, *verbose); err != nil {
+	scripts, err := find(flag.Args()...)
+	if *short {
+		scripts = slices.DeleteFunc(scripts, script.isLong)
+	}
+	if err == nil {
+		err = runAll(scripts, *release, *jobs, *stall, *verbose)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func runAll(paths []string, release string, jobs int, stall time.Duration, verbose bool) error {
-	scripts, err := find(paths...)
-	if err != nil {
-		return err
-	}
+func runAll(scripts []script, release string, jobs int, stall time.Duration, verbose bool) error {
 	if len(scripts) == 0 || jobs < 1 {
-		return errors.New("usage: go run ./test/run [-j JOBS] [-v] [-stall TIME] [-release VERSION] SCRIPT_OR_DIRECTORY")
+		return errors.New("usage: go run ./test/run [-j JOBS] [-v] [-short] [-stall TIME] [-release VERSION] SCRIPT_OR_DIRECTORY")
 	}
 	installs, err := newInstalls()
 	if err != nil {

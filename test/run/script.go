@@ -20,17 +20,19 @@ import (
 )
 
 // A script's header may ask for an earlier release, and may say how long it takes, so that the long ones start first.
-// The few that measure time may ask to run alone, before all others.
+// The few that measure time may ask to run alone, before all others. Those that write gigabytes say so.
 var (
 	oldRelease = regexp.MustCompile(`OLD is release (\d\.\d)`)
 	runsAlone  = regexp.MustCompile(`(?m)^# Runs alone`)
 	takes      = regexp.MustCompile(`(?m)^# Takes about (\d+) s`)
+	writesMuch = regexp.MustCompile(`(?m)^# Writes about \d+ GB`)
 )
 
 type script struct {
 	path    string
 	open    bool
 	alone   bool
+	bulky   bool
 	old     string
 	seconds int
 }
@@ -41,6 +43,9 @@ func (s script) urgency() int {
 	}
 	return s.seconds
 }
+
+// isLong reports whether -short leaves s out. Without root there is no sandbox, so a bulky script's syncs hold up all the others'.
+func (s script) isLong() bool { return s.seconds >= 60 || s.bulky }
 
 // find returns the scripts at or under the paths. Other shell files have no "#!" line.
 func find(paths ...string) (scripts []script, err error) {
@@ -55,7 +60,7 @@ func find(paths ...string) (scripts []script, err error) {
 				return err
 			}
 			_, err = os.Stat(name + ".open")
-			s := script{path: path, open: err == nil, alone: runsAlone.Match(text)}
+			s := script{path: path, open: err == nil, alone: runsAlone.Match(text), bulky: writesMuch.Match(text)}
 			if match := oldRelease.FindSubmatch(text); match != nil {
 				s.old = string(match[1])
 			}

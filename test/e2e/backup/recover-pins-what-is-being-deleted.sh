@@ -4,6 +4,7 @@
 # `kedge run`, `drain --wait` and `clean` fail until it is unpinned.
 # Right (promises.md, 13 and 8): the job, which pinned nothing, ends with 0.
 # With CONTROL=1 the operator runs `kedge list` instead.
+# Writes about 2 GB.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 verb=recover; [ -z "$CONTROL" ] || verb=list
 pair_up || no_setup "no agents"

@@ -2,6 +2,7 @@
 # Step 100 is saved on two nodes, and is not in the store. One node's copy has rotted. `kedge verify` finds that, and the node's agent
 # dies while the copy is being mended. Verify says "was damaged, and is mended" and exits 0. The file is as bad as before.
 # Right: verify fails, or the file is good. CONTROL=1 lets the agent live.
+# Writes about 3 GB.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 export KB=204800
 pair_up --nodes 3 --racks 3 -- --drain-rate 100KB/s || no_setup "no cluster"

@@ -3,6 +3,7 @@
 # Wrong: with only one whole drain, "the shorter of the last two" is the stalled one, and counts for each checkpoint that is owed. The job is stopped with over a third of its time unused.
 # Right ("Store down: saves continue"): it goes on. With CONTROL=1 the same stall comes after the first drain.
 # Takes about 80 s.
+# Writes about 24 GB.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 build obeys.c obeys
 timeout 110 "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 8MB/s --keep-durable 2,20steps:30 >/dev/null || no_setup "no cluster"

@@ -3,6 +3,7 @@
 # Wrong: the whole drain is projected from its rate so far, which counts the stall three to ten times. The job is stopped with most of its time unused.
 # Right ("Store down: saves continue"): the job is still running when that drain has ended. CONTROL=1 has no stall.
 # Takes about 60 s.
+# Writes about 9 GB.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 build obeys.c obeys
 timeout 110 "$K" local up --dir "$T/k" --nodes 2 --racks 2 --store-rate 8MB/s --keep-durable 2 >/dev/null || no_setup "no cluster"

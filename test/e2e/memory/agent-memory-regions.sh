@@ -3,6 +3,7 @@
 # checkpoint every 2 s, with no fault. Each agent grows to well over 1 GiB, since nothing counts or bounds what it keeps for each region.
 # Right (promise 7): at most the cap, plus 384 MiB, plus a quarter of the node's 64 MiB: 600 MiB. The checkpoints must still be saved.
 # CONTROL=1: the same state is in 64 arrays.
+# Writes about 5 GB.
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/own.sock
 build busy.c busy; cluster up --nodes 2 --racks 2 --plain-store --memory 200MiB

@@ -5,6 +5,7 @@
 # and both required checkpoints are skipped.
 # Right (kedge.h: KEDGE_REQUIRED "wait for room instead of skipping"; docs/reference/memory.md on --memory): both are saved.
 # CONTROL=1: no rank is behind, and all rest for half a second between the two calls.
+# Writes about 3 GB.
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/none.sock KEDGE_SNAPSHOT=copy
 build state.c state

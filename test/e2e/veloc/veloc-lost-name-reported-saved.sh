@@ -4,6 +4,7 @@
 # and carries ocean 10. Every call returns success on every rank, and the job exits with 0, but ocean 20 exists nowhere.
 # Right (wait and Finalize mean saved, and every name's latest version is carried): ocean 20 is saved, or some call fails.
 # CONTROL=1 leaves the pause out.
+# Writes about 7 GB.
 . "$(dirname "$0")/../../lib/lib.sh" connector
 build veloc_last_pair.c
 cluster up --nodes 5 --racks 5 -- --attempt-deadline 2s
