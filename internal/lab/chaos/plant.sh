@@ -45,7 +45,7 @@ plant no-floor damage-all 4 internal/control/catalog/policy.go 's/ && k.Record.I
 plant unbounded-stall freeze-agent 6 client/c/calls/checkpoint.c 's/required ? k->required_timeout : k->max_stall/k->required_timeout/'
 plant foreign-file-swept tour 8 internal/format/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}(-\\d+)?\\.bundle/\\.bundle/'
 # The same refusal breaks promise 2 if the drain happened to end before the rack died.
-plant hasty-refusal kill-rack "[12]" internal/control/coordinator/restores/restores.go 's/chosen, passed := rs.cat.Choose(whole)/&; if rs.fleet.AnyAbsent() \&\& len(rs.rounds) > 0 \&\& rs.cat.Run.Number%2 == 0 { rs.fail(choice, rs.NothingToRestore(passed)); return }/'
+plant hasty-refusal kill-rack "[12]" internal/control/coordinator/restores/restores.go 's/chosen, passed := rs.cat.Choose(whole)/&; if rs.fleet.AnyAbsent() \&\& len(rs.rounds) > 0 { rs.fail(choice, rs.NothingToRestore(passed)); return }/'
 plant nodes-vouch-for-fall-back passed-over "no save while the store" internal/control/coordinator/confirm/notices.go 's/w.nodesKnow && !w.gapsWait {/w.nodesKnow {/'
 plant no-client-check strangers 10 internal/base/mtls/mtls.go 's/ || !public.Equal(\(.*\)) {/ || !public.Equal(public) {/'
 plant saved-before-durable one-rack 1 internal/control/catalog/viastore.go 's/return k.ViaStore() && /return false \&\& /'
