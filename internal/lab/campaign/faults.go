@@ -53,7 +53,7 @@ func (t *trial) inflict(ctx context.Context, job *job, r *round) error {
 		if !rpc.Sleep(ctx, time.Until(began.Add(f.due))) {
 			return nil
 		}
-		// So every system meets every fault. One that is slow to resume meets it later, or in its next allocation.
+		// A system that is slow to resume meets its next fault later, so a seed gives each the same kinds of recovery.
 		if f.When != LastDrain && !t.await(ctx, t.isComputing) {
 			return nil
 		}

@@ -45,10 +45,10 @@ type Fault struct {
 
 // Schedule is the faults of a campaign, and the kind of job that meets them.
 type Schedule struct {
-	// A round is one allocation's worth of faults. If the job leaves the allocation before it has met them all,
-	// it gets another for the rest of the round.
+	// A round is one allocation's worth of faults. If the job leaves the allocation within the Window, and has
+	// not met them all, it gets another for the rest of the round.
 	Rounds [][]Fault
-	// Window is the part of an allocation over which a round's faults are spread. Every system computes throughout it.
+	// Window is the part of an allocation over which a round's faults are spread.
 	Window [2]float64
 	// SpareNodes are held as well as a rack's worth.
 	SpareNodes          int

@@ -68,9 +68,10 @@ func (t *trial) say(format string, args ...any) {
 
 // campaign takes the job through its schedule. One more allocation shows how much of the work has reached the store.
 func (t *trial) campaign(ctx context.Context) error {
+	lastDue := times(t.schedule.Window[1], t.site.Allocation)
 	for _, faults := range t.schedule.draw(t.Seed, t.site.Allocation) {
 		r := &round{faults: faults}
-		for tries := 0; tries == 0 || timed(r.faults) > 0; tries++ {
+		for tries := 0; tries == 0 || timed(r.faults) > 0 && r.used < lastDue; tries++ {
 			if tries == mostTries {
 				return fmt.Errorf("the job has left %d allocations in a row before its faults", tries)
 			}

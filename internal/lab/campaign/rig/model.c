@@ -30,12 +30,12 @@ size_t word_count;
 static char **arguments, host[64];
 static int clock_fd;
 static uint64_t mesh; /* the result of the set-up */
-static double worked_since_save, save_cost;
+static double step_ends, worked_since_save, save_cost;
 
 /* What each rank sends to all in a step. */
 static struct message {
   uint64_t flux, advice;
-  double paused;
+  double paused, work;
 } *messages;
 
 const char *setting(const char *name) {
@@ -145,20 +145,26 @@ static void sweep(void) {
   }
 }
 
-/* Returns the advice. paused is what a checkpoint has just cost this rank. */
-static unsigned step(double seconds, double paused) {
-  double ends = now() + seconds * slowness();
+/* Returns the advice. saved is how long a checkpoint has just taken on this rank.
+ *
+ * A step lasts as long as the slowest rank's work and the longest stay in the library together. Its messages travel during the
+ * sleep, since their time cannot be scaled, and would mostly show how busy the machine is. */
+static unsigned step(double seconds, double saved) {
   sweep();
-  sleep_until(ends);
-  worked_since_save += seconds;
-  struct message mine = {words[progress.heat % word_count] + progress.heat, backend_advise(), paused};
+  double asked = now(), longest = 0, paused = 0;
+  unsigned advice = backend_advise();
+  double stayed = saved + now() - asked;
+  struct message mine = {words[progress.heat % word_count] + progress.heat, advice, stayed, seconds * slowness()};
   MPI_Allgather(&mine, sizeof mine, MPI_BYTE, messages, sizeof mine, MPI_BYTE, MPI_COMM_WORLD);
   int ocean = ocean_ranks(), partner = rank < ocean ? size - 1 - rank / 3 : (rank - ocean) * 3;
   uint64_t neighbours = messages[(rank + 1) % size].flux + 3 * messages[(rank + size - 1) % size].flux;
   progress.heat = scramble(progress.heat + mesh + neighbours + 5 * messages[partner].flux);
   progress.step++;
-  for (int r = 0; r < size; r++) paused = fmax(paused, messages[r].paused);
-  if (paused > 0) save_cost = (3 * save_cost + paused) / 4;
+  for (int r = 0; r < size; r++) paused = fmax(paused, messages[r].paused), longest = fmax(longest, messages[r].work);
+  step_ends = fmax(step_ends + longest + paused, now());
+  sleep_until(step_ends);
+  worked_since_save += seconds;
+  if (saved > 0) save_cost = (3 * save_cost + paused) / 4;
   tell("step", paused);
   return (unsigned)messages[0].advice;
 }
@@ -174,6 +180,7 @@ static void tell_digest(void) {
 static void run(void) {
   const int64_t first = progress.step, steps = (int64_t)number("steps"), paced = (int64_t)number("paced");
   tell("restored", 0);
+  step_ends = now();
   for (double paused = 0; !steps || progress.step < first + steps;) {
     bool hurried = steps && progress.step >= first + paced;
     unsigned advice = step(hurried ? 0 : number("step"), paused);
