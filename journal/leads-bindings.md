@@ -13,7 +13,7 @@ A model went through these.
 | A load leaves cells out, and the next save has that array as `Same`. | Tried: the save is refused, and names the array. |
 | A staged file is written in the same tick. | The script staged-same-tick covers it. |
 | A derived type's addresses are saved. | `TestFortranRefusesExpressionsAndDerivedTypes` shows that no derived type compiles. |
-| A `Same` view whose axes are not in C's order pauses for too long. | Shown, and [open](bugs/python-same-view-pause.md). |
+| A `Same` view whose axes are not in C's order pauses for too long. | Shown and [fixed](bugs/python-same-view-pause.md). |
 | The search for an output's file or stream lengthens a pause. | Shown, and open for [Python](bugs/python-output-pause.md) and [C++](bugs/unused-stream-pause.md). |
 | Python loads into a copy that has a name. | Shown, and [open](bugs/python-loads-into-copy.md). |
 | `Same` of equal dicts in different orders is refused. | Left. A dict's order is part of what comes back, so one rank's cannot stand for another's. |

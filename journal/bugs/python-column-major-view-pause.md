@@ -9,7 +9,7 @@ Script: `test/privileged/bindings/python-column-major-view-pause.sh`. A model fo
 **Fix.** A view is stored in Fortran's order if its first axis has a smaller stride than its last. Where neither order fits, as after `transpose(0, 2, 1)`, the core gathers in tiles of 32 by 32.
 The script's pause is now 0.15 s, beside a copy of 0.08 s. `test_views_with_their_axes_in_any_order_come_back` checks the cells.
 
-**What is left.** A view that is declared `Same` stays in C's order, since other ranks may hold copies of it in that order, and their saves would be refused.
+**What was left,** until [a later fix](python-same-view-pause.md). A view that is declared `Same` stays in C's order, since other ranks may hold copies of it in that order, and their saves would be refused.
 It is transposed twice, once for its sum. Slabs of tiles took the pause of 800 MB from 4.2 s to 1.3 s, which is still over the bound. To store only large ones by their strides would refuse a job once its array has grown.
 
 **Cost.** `saved[name]` gives such a view back in Fortran's order.

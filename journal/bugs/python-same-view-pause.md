@@ -13,4 +13,8 @@ Script: `test/privileged/bindings/python-same-view-pause.sh`. A model found it a
 | Transpose four by four in SSE registers, and prefetch the next plane | It was built and undone. The script's pause was 0.56 s against 0.19 s in C's order, and 0.50 s against 0.17 s without it. |
 | Sum only while copying | It was not built. The descriptions go into the snapshot's table before the copy begins, and one transposition would still cost about five copies. |
 
-**Open.** A sum that ignores the order would let each rank store its own, but changes the format, and a restore would have to transpose. The script is expected to fail.
+**Fix.** Each rank stores the array in its own order, and ranks are compared by [a sum that no order changes](../a-sum-in-any-order.md). A restore on another number of ranks transposes, as it does for blocks. The script's pause fell from 0.69 s to 0.12 s, as in C's order, on a busy machine.
+
+**Test.** The script, which failed before the fix. `client/python/tests/test_same.py` tries the sum, and `test/reshard/testdata/test_same.py` tries ranks with different orders.
+
+**Cost.** `saved[name]` gives such a view back in Fortran's order. A view of over 8 dimensions is still transposed in the pause, since a restore could not do it. So is the copy of a view whose axes are in neither order, as for any field.

@@ -15,7 +15,7 @@ import (
 
 func TestFields(t *testing.T) {
 	program := testenv.Compile(t, "cc", testdata("fields.c"))
-	for _, name := range []string{"moves/cow", "moves/copy", "strides/auto", "misuse/auto", "unloaded/auto", "beside/auto"} {
+	for _, name := range []string{"moves/cow", "moves/copy", "strides/auto", "sums/auto", "misuse/auto", "unloaded/auto", "beside/auto"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			trial, mode, _ := strings.Cut(name, "/")

@@ -22,3 +22,7 @@ func python(t testing.TB, cluster *local.Cluster, args ...string) (dir, out stri
 func TestPython(t *testing.T) {
 	python(t, up(t, local.Config{Nodes: 2, PlainStore: true}), "-m", "pytest", "-q", "-p", "no:cacheprovider", testenv.Path("test/reshard/testdata/test_arrays.py"))
 }
+
+func TestSameInAnyOrder(t *testing.T) {
+	python(t, up(t, local.Config{Nodes: 2, PlainStore: true}), "-m", "pytest", "-q", "-p", "no:cacheprovider", testenv.Path("test/reshard/testdata/test_same.py"))
+}

@@ -71,9 +71,11 @@ struct list {
 };
 
 enum { MAX_DIMENSIONS = 64, SUM_DIGITS = 16 };
+enum { X87_BYTES = 10, X87_ROOM = 16 };
 
 /* Where an array's bytes lie: in dense runs, which repeat along each level from the fastest to the slowest. */
 struct strided {
+  const kedge_field_t *array; /* its shape, order and strides, or NULL for plain bytes */
   char *first;
   uint64_t bytes, run;
   int levels;
@@ -132,6 +134,11 @@ int64_t kdg_after(int64_t duration);
 uint64_t kdg_random(void);
 uint64_t kdg_hash(uint64_t seed, const char *text);
 uint64_t kdg_sum(uint64_t seed, const char *data, uint64_t bytes);
+/* A product's lower half passes a word's top bit on as just that, which another word can cancel. The upper half spreads it. */
+static inline uint64_t kdg_fold(uint64_t key, uint64_t word) {
+  __extension__ unsigned __int128 product = (unsigned __int128)(key ^ word) * UINT64_C(0x9e3779b97f4a7c15);
+  return (uint64_t)product ^ (uint64_t)(product >> 64);
+}
 struct lanes {
   uint64_t sums[8];
 };
@@ -188,7 +195,11 @@ void kdg_gather(const struct strided *from, uint64_t offset, uint64_t bytes, cha
 /* A range takes its values, and then the very same range its zeros. See sparse.h. */
 enum half { VALUES, ZEROS };
 void kdg_scatter(enum half half, const struct strided *to, uint64_t offset, uint64_t bytes, const char *from);
+bool kdg_is_transposed(const struct strided *s);
 uint64_t kdg_sum_runs(const struct strided *from, char *copy); /* copy may be NULL */
+
+/* cell_sum.c */
+uint64_t kdg_sum_array(const struct strided *memory, char *copy);
 
 #pragma GCC visibility pop
 #endif

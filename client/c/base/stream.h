@@ -32,9 +32,11 @@ static inline void kdg_end_stream(void) {
 #endif
 }
 
+enum { LEAST_STREAMED = 64 << 10 };
+
 /* Both of those, where that is worth the wait at the end. */
 static inline void kdg_stream(char *to, const char *from, size_t bytes) {
-  if (bytes < 64 << 10) {
+  if (bytes < LEAST_STREAMED) {
     memcpy(to, from, bytes);
   } else {
     kdg_stream_more(to, from, bytes);

@@ -4,14 +4,13 @@
 
 #include <float.h>
 
-enum { X87_BYTES = 10, X87_ROOM = 16 };
-
 static bool is_padded(const char *description) {
   return LDBL_MANT_DIG == 64 && description && (!strncmp(description, "type=<f16\n", 10) || !strncmp(description, "type=<c32\n", 10));
 }
 
 /* The description must be the field's. */
 void kdg_find_runs(struct strided *s, const kedge_field_t *field, const struct description *d) {
+  s->array = field;
   s->first = field->ptr, s->bytes = s->run = (uint64_t)d->bytes, s->levels = 0, s->padded = is_padded(d->text);
   if (!field->strides || !s->bytes) return;
   s->run = (uint64_t)d->element_bytes;
@@ -24,15 +23,18 @@ void kdg_find_runs(struct strided *s, const kedge_field_t *field, const struct d
 }
 
 void kdg_one_run(struct strided *s, const struct item *region) {
+  s->array = NULL;
   s->first = kdg_pointer(region->address), s->bytes = s->run = region->bytes, s->levels = 0, s->padded = is_padded(region->text);
 }
 
-enum direction { GATHER, SCATTER_VALUES, SCATTER_ZEROS };
+enum direction { GATHER, GATHER_PAST_CACHE, SCATTER_VALUES, SCATTER_ZEROS };
 
 /* Inlined for each usual size, so that an element is one move and not a call. */
 static inline __attribute__((always_inline)) void move_runs(enum direction way, char *array, int64_t stride, char *dense, uint64_t run, uint64_t runs) {
   if (way == GATHER)
-    for (; runs--; array += stride, dense += run) kdg_stream(dense, array, run);
+    for (; runs--; array += stride, dense += run) memcpy(dense, array, run);
+  else if (way == GATHER_PAST_CACHE)
+    for (; runs--; array += stride, dense += run) kdg_stream_more(dense, array, run);
   else if (way == SCATTER_VALUES)
     for (; runs--; array += stride, dense += run) kdg_put_values(array, dense, run);
   else
@@ -66,6 +68,8 @@ static int closest_level(const struct strided *s) {
   return closest;
 }
 
+bool kdg_is_transposed(const struct strided *s) { return closest_level(s); }
+
 /* Transposes the planes of the first level and another in square tiles, so that each line of the cache is fetched once. */
 static void gather_tiles(const struct strided *s, int across, char *dense) {
   int64_t spacing[MAX_DIMENSIONS] = {(int64_t)s->run}, columns = s->count[0], rows = s->count[across];
@@ -85,36 +89,12 @@ static void gather_tiles(const struct strided *s, int across, char *dense) {
 void kdg_gather(const struct strided *from, uint64_t offset, uint64_t bytes, char *to) {
   int across = bytes == from->bytes ? closest_level(from) : 0;
   if (across) gather_tiles(from, across, to);
-  else move_range(GATHER, from, offset, bytes, to);
+  else if (bytes < LEAST_STREAMED) move_range(GATHER, from, offset, bytes, to);
+  else move_range(GATHER_PAST_CACHE, from, offset, bytes, to), kdg_end_stream();
 }
 
 void kdg_scatter(enum half half, const struct strided *to, uint64_t offset, uint64_t bytes, const char *from) {
   move_range(half == VALUES ? SCATTER_VALUES : SCATTER_ZEROS, to, offset, bytes, (char *)from);
-}
-
-/* Sums an array that needs tiles, a slab of them at a time. Returns false if there is no memory for one. */
-static bool sum_slabs(const struct strided *s, int across, char *copy, struct lanes *lanes) {
-  struct strided slab = *s;
-  uint64_t row = s->run, rows = (uint64_t)s->count[across], left = 0;
-  for (int i = 0; i < across; i++) row *= (uint64_t)s->count[i];
-  size_t room = row * kdg_min(TILE, rows) + sizeof *lanes;
-  char *to = copy ? copy : mmap(NULL, room, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (to == MAP_FAILED) return false;
-  slab.levels = across + 1;
-  for (uint64_t at = 0; at < s->bytes; at += slab.bytes) {
-    uint64_t number = at / row;
-    slab.count[across] = (int64_t)kdg_min(TILE, rows - number % rows), slab.bytes = row * (uint64_t)slab.count[across], slab.first = s->first;
-    for (int i = across; i < s->levels; number /= (uint64_t)s->count[i++]) slab.first += (int64_t)(number % (uint64_t)s->count[i]) * s->stride[i];
-    gather_tiles(&slab, across, to + left);
-    uint64_t whole = kdg_down(left + slab.bytes, sizeof *lanes);
-    kdg_add_to_sum(lanes, to, whole);
-    left += slab.bytes - whole;
-    if (copy) to += whole;
-    else memmove(to, to + whole, left);
-  }
-  kdg_add_to_sum(lanes, to, left);
-  if (!copy) munmap(to, room);
-  return true;
 }
 
 /* kdg_sum of the dense form. Each piece is summed while it is in the cache, so the array is read once. */
@@ -122,8 +102,6 @@ uint64_t kdg_sum_runs(const struct strided *from, char *copy) {
   char piece[128 * sizeof(struct lanes)];
   struct lanes lanes = kdg_begin_sum(0);
   if (!from->levels && !copy && !from->padded) return kdg_add_to_sum(&lanes, from->first, from->bytes), kdg_end_sum(&lanes);
-  int across = from->bytes > CHUNK && !from->padded ? closest_level(from) : 0;
-  if (across && sum_slabs(from, across, copy, &lanes)) return kdg_end_sum(&lanes);
   for (uint64_t at = 0; at < from->bytes; at += sizeof piece) {
     uint64_t bytes = kdg_min(sizeof piece, from->bytes - at);
     char *to = copy ? copy + at : piece;

@@ -36,12 +36,6 @@ static uint64_t mix(uint64_t sum, uint64_t word) {
   return sum ^ sum >> 32;
 }
 
-/* mix passes a word's top bit on as just two bits, which the next word can cancel. The product's upper half spreads it. */
-static uint64_t fold(uint64_t sum, uint64_t word) {
-  __extension__ unsigned __int128 product = (unsigned __int128)(sum ^ word) * UINT64_C(0x9e3779b97f4a7c15);
-  return (uint64_t)product ^ (uint64_t)(product >> 64);
-}
-
 /* Lanes do not wait for each other. */
 static inline void add_words(struct lanes *lanes, const char *data, uint64_t bytes, uint64_t step(uint64_t, uint64_t)) {
   struct lanes own = *lanes;
@@ -54,7 +48,7 @@ static inline void add_words(struct lanes *lanes, const char *data, uint64_t byt
   *lanes = own;
 }
 
-void kdg_add_to_sum(struct lanes *lanes, const char *data, uint64_t bytes) { add_words(lanes, data, bytes, fold); }
+void kdg_add_to_sum(struct lanes *lanes, const char *data, uint64_t bytes) { add_words(lanes, data, bytes, kdg_fold); }
 
 /* Each lane has a start of its own, so that a value among zeros counts differently in each place. */
 struct lanes kdg_begin_sum(uint64_t seed) {

@@ -8,7 +8,7 @@ static const char *auditor(const kedge_t *k) { return k->rehearsed ? kdg_env("KE
 
 /* A field's memory may be read only inside the call that names it. */
 void kdg_audit_field(const kedge_t *k, struct item *field, const struct strided *memory) {
-  if (auditor(k)) field->audited = kdg_sum_runs(memory, NULL);
+  if (auditor(k)) field->audited = kdg_sum_array(memory, NULL);
 }
 
 /* The auditor gets the rank's memory as its input, and a sum of each region as descriptor 3. */

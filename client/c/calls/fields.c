@@ -64,7 +64,7 @@ static void set_sum(struct description *d, uint64_t sum) { kdg_spell_sum(d->text
 
 static int list_field(kedge_t *k, struct item *r, const kedge_field_t *field, struct description *d, const struct strided *memory) {
   if (r && r->pass == k->fields->pass) return kdg_fail(k, KEDGE_EINVAL, "field \"%s\" is named twice; give each array a name of its own", r->name);
-  if (field->same) set_sum(d, kdg_sum_runs(memory, NULL));
+  if (field->same) set_sum(d, kdg_sum_array(memory, NULL));
   int code = enter_field(k, &r, field->name, d);
   /* This thread's later calls would fault on a guard of its stack, while they hold the lock. */
   bool guardable = !memory->levels && !kdg_is_on_own_stack((uintptr_t)memory->first);

@@ -160,14 +160,29 @@ bool kdg_differ(const struct item *a, const struct item *b, const char *key) {
   return x.bytes != y.bytes || memcmp(x.text, y.text, (size_t)x.bytes);
 }
 
+/* kedge_describe takes any text, so a shape that does not fit the region leaves it plain bytes. */
+static uint64_t sum_region(const struct item *region) {
+  int64_t shape[MAX_DIMENSIONS], rest = (int64_t)region->bytes;
+  bool fortran = *kdg_value(region->text, "order=").text == 'F';
+  kedge_field_t array = {.shape = shape, .order = fortran ? KEDGE_ORDER_F : KEDGE_ORDER_C};
+  struct strided memory;
+  kdg_one_run(&memory, region);
+  struct value list = kdg_value(region->text, "shape=");
+  for (char *at = (char *)list.text; at < list.text + list.bytes; at++) {
+    int64_t extent = strtoll(at, &at, 10);
+    if (extent < 1 || rest % extent || array.dimensions == MAX_DIMENSIONS) return kdg_sum_array(&memory, NULL);
+    rest /= shape[array.dimensions++] = extent;
+  }
+  if (!memory.padded || rest % X87_ROOM == 0) memory.array = &array;
+  return kdg_sum_array(&memory, NULL);
+}
+
 /* Puts a sum of its bytes in the description of each region that is declared the same on every
  * rank. The agents and the leader then compare ranks by their descriptions alone. */
 void kdg_sum_same(kedge_t *k) {
   FOR_ITEMS(r, &k->regions->list) {
     struct value same = kdg_value(r->pass ? NULL : r->text, "same=");
-    struct strided memory;
-    kdg_one_run(&memory, r);
-    if (same.bytes == SUM_DIGITS) kdg_spell_sum(r->text + (same.text - r->text), kdg_sum_runs(&memory, NULL));
+    if (same.bytes == SUM_DIGITS) kdg_spell_sum(r->text + (same.text - r->text), sum_region(r));
   }
 }
 

@@ -37,7 +37,7 @@ void kdg_snapshot_field(kedge_t *k, const struct item *field, const struct strid
   bool guarded = span && guard_field(k, field, memory, span);
   char *copy = guarded ? NULL : kdg_writable(k, field->offset, field->bytes);
   if (guarded) copy_around(k, field, memory, *span);
-  if (sum) *sum = kdg_sum_runs(memory, copy);
+  if (sum) *sum = kdg_sum_array(memory, copy);
   else if (copy) kdg_gather(memory, 0, memory->bytes, copy);
   kdg_unlock(k);
 }

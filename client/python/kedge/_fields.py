@@ -13,6 +13,8 @@ from ._errors import InvalidError, UnfitError
 from ._memory import Memory, leans_to_fortran
 from ._place import Block, Place, Same, place_of
 
+_MOST_TRANSPOSED_DIMENSIONS = 8
+
 
 class Fields:
     """A list of fields. It makes no ctypes object for each, which would take far longer than a small array's copy."""
@@ -70,8 +72,9 @@ def of_state(state: Mapping[str, object]) -> Fields:
                 raise UnfitError("is no name: use a string")
             value, place, same = unwrap(wrapped)
             for part, memory, note in _values.split(name, value, place is not None):
-                # All ranks must store a Same in one order, and the others may have copies of this view in C's.
-                fortran = memory.fortran or (not same and leans_to_fortran(memory))
+                # A restore cannot transpose more, and other ranks may have copies of this view in C's order.
+                bound_to_c = same and len(memory.shape) > _MOST_TRANSPOSED_DIMENSIONS
+                fortran = memory.fortran or (leans_to_fortran(memory) and not bound_to_c)
                 fields.add(part, memory, note, place, same, _core.F_ORDER if fortran else _core.C_ORDER)
         except UnfitError as problem:
             raise InvalidError(f'"{name}" {problem}') from None

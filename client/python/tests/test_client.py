@@ -212,7 +212,9 @@ def test_views_with_their_axes_in_any_order_come_back(k, dtype):
         for name, view in views.items():
             assert np.array_equal(saved[name], view)
             assert np.array_equal(saved[f"same {name}"], view)
-            assert saved._keys(f"same {name}") == saved._keys(f"copy {name}")  # by which ranks are compared
+            assert np.array_equal(saved[f"copy {name}"], view)
+            compared = [saved._keys(f"{kind} {name}") | {"order": ""} for kind in ("same", "copy")]
+            assert compared[0] == compared[1]
 
 
 def test_a_checkpoint_with_no_values_is_still_one(connect, save):

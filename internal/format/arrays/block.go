@@ -26,7 +26,7 @@ type Block struct {
 	Shape   []int64 // of the global array
 	Fortran bool
 	Same    bool   // the region is the whole array, on each rank that has it
-	Sum     uint64 // with Same: of its bytes
+	Sum     uint64 // with Same: of its values, in whatever order they lie
 	Output  bool   // with Same: it is the mark of an appended file
 	Value   string // what its bytes stand for, if that is not an array
 
@@ -234,10 +234,11 @@ func (b *Block) widestHalo() (width int64) {
 	return width
 }
 
-// alike reports whether two descriptions can be of one array. Each block has its own order,
-// but a region that is the same on every rank is passed on as it is. Integers with no unit can take dates of any.
+// alike reports whether two descriptions can be of one array. Each rank has its own order,
+// unless there are too many dimensions to transpose. Integers with no unit can take dates of any.
 func alike(a, b *pb.Array) bool {
-	return a.Same == b.Same && a.Type == b.Type && slices.Equal(a.Shape, b.Shape) && (!a.Same || a.Fortran == b.Fortran) &&
+	ordersFit := a.Fortran == b.Fortran || len(a.Shape) <= MaxDims
+	return a.Same == b.Same && a.Type == b.Type && slices.Equal(a.Shape, b.Shape) && ordersFit &&
 		(unit(a) == unit(b) || !hasScale(a) || !hasScale(b)) && floatsAlike(a.Floats, b.Floats)
 }
 

@@ -172,7 +172,7 @@ func (p *Plan) eachBlock(x *bundle.Index, visit func(*bundle.Shard, *wanted, *Bl
 func (w *wanted) takeSame(b *Block, add func(*part.Move, *Target)) {
 	for _, t := range w.targets {
 		t.sources = []Box{t.Window.Box}
-		if t.Window.Box.Dims == 0 { // all of it, whatever its type
+		if t.Window.Box.Dims == 0 { // a scalar, or an array with too many dimensions to have a box
 			add((&Block{Offset: b.Offset, Element: w.saved.Bytes}).MoveTo(t.Window), t)
 		} else {
 			add(b.MoveTo(t.Window), t)
@@ -211,9 +211,7 @@ func (t *Target) lacks(within *Box) int64 {
 // Target returns the block's memory as a target.
 func (b *Block) Target(memory *[]byte) *Target {
 	t := &Target{Array: b.Array, Window: b.Window(), Memory: memory, floats: b.Floats}
-	if b.Same {
-		t.Window.Box = Box{}
-	} else {
+	if !b.Same {
 		t.interior = b.Interior
 		t.halo, _ = without([]Box{b.Extent}, b.Interior)
 	}

@@ -6,6 +6,8 @@
 #include <string.h>
 #include <sys/mman.h>
 
+int kedge_saved_description(kedge_t *k, const char *name, const char **description); /* of history.h */
+
 static kedge_t *k;
 static int result;
 
@@ -84,6 +86,22 @@ static void strides(void) {
     }
     CHECK(!memcmp(cube, seen, sizeof cube));
   }
+}
+
+/* Ranks that protect an array are compared with ranks that name it as a field, in either order. */
+static void sums(void) {
+  enum { ROWS = 37, COLUMNS = 5 };
+  static int16_t rows[ROWS][COLUMNS], columns[COLUMNS][ROWS];
+  const int64_t shape[] = {ROWS, 1, COLUMNS};
+  for (int i = 0; i < ROWS; i++)
+    for (int j = 0; j < COLUMNS; j++) rows[i][j] = columns[j][i] = (int16_t)rand();
+  CHECK(!kedge_protect_same(k, "c", rows, "i2", 3, shape, KEDGE_ORDER_C));
+  CHECK(!kedge_protect_same(k, "f", columns, "i2", 3, shape, KEDGE_ORDER_F));
+  SAVE(1, KEDGE_REQUIRED) kedge_fields(k, &(kedge_field_t){"field", rows, "i2", 3, shape, .order = KEDGE_ORDER_C, .same = true}, 1);
+  IS_SAVED;
+  const char *c, *f, *field;
+  CHECK(!kedge_saved_description(k, "c", &c) && !kedge_saved_description(k, "f", &f) && !kedge_saved_description(k, "field", &field));
+  CHECK(!strcmp(c, field) && !strcmp(strstr(c, "same="), strstr(f, "same=")));
 }
 
 static int64_t a[3] = {1, 2, 3}, b[3] = {4, 5, 6};
@@ -223,8 +241,8 @@ static void orphan(void) {
 }
 
 int main(int argc, char **argv) {
-  const char *names[] = {"moves", "strides", "misuse", "unloaded", "beside", "orphan"};
-  void (*trials[])(void) = {moves, strides, misuse, unloaded, beside, orphan};
+  const char *names[] = {"moves", "strides", "sums", "misuse", "unloaded", "beside", "orphan"};
+  void (*trials[])(void) = {moves, strides, sums, misuse, unloaded, beside, orphan};
   CHECK(argc == 2 && !kedge_open(&k, NULL));
   for (size_t i = 0; i < sizeof names / sizeof *names; i++)
     if (!strcmp(argv[1], names[i])) trials[i](), puts("passed");
