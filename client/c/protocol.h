@@ -39,7 +39,7 @@ enum kind {
   REPLY,
   BUSY, /* every second until the reply */
   /* On the side socket, which the helper thread reads. */
-  PREPARE,   /* rank: bytes of the next snapshot; ends any earlier preparation */
+  PREPARE,   /* rank: bytes of the next snapshot, and its latest growth if it wants room for more; ends any earlier preparation */
   BUFFER,    /* agent: buffer ID, bytes, {buffer} */
   ALLOCATED, /* agent: buffer ID; its pages exist */
   PREPARED,  /* agent: no more buffers */
@@ -70,8 +70,11 @@ enum {
 };
 
 /* Flags of BEGIN, beside those of kedge_checkpoint. The bits from HOLD_SHIFT up are the seq of the hold's first call.
- * GROWN: the rank learnt its size only in this call, so no buffer could be ready. It touches the new pages itself. */
+ * GROWN: the rank learnt its size only in this call, so no buffer could be ready. It touches the new pages itself, or gives up. */
 enum { TOOK_TICKET = 1 << 16, GROWN = 1 << 17, HOLD_SHIFT = 24 };
+
+/* A buffer's ID rises by 1 with each change of its size. Its bits from MEMFD_SHIFT up name its memfd, unless they are 0. */
+enum { MEMFD_SHIFT = 32 };
 
 /* Every message has this size, in every version, and is sent in one piece. */
 struct message {

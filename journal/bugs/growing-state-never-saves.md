@@ -6,7 +6,7 @@ Script: `test/privileged/stalls/growing-state-never-saves.sh`. A model found it 
 
 **Cause.** A buffer grows by just what is needed, and gets a new ID (internal/node/tier/take.go:166). The agent then touches all of it again within 400 ms, and the rank maps all of it again within `max_stall`. Only saves by value are excused.
 
-**Fix.** A large buffer that grows by under a sixteenth takes a thirty-second more, if that fits in the memory that Kedge may keep. A state that grows by more than that at every call still needs a new mapping each time.
+**Fix.** A large buffer that grows by under a sixteenth takes a thirty-second more, if that fits in the memory that Kedge may keep. A state that grows by more than that at every call still needed a new mapping each time, until buffers [kept theirs](../buffers-that-grow.md).
 
 The script depends on the machine's speed, and passed on 0.5.0 in 2 runs of 3. It now runs among the scripts that need a quiet machine.
 

@@ -8,4 +8,4 @@ Script: `test/privileged/stalls/resized-state-never-saves.sh`. A model saw it on
 
 **Fix.** A call that copies is excused in the same way if its state differs by over a sixty-fourth from the last call's, in any language and either direction.
 
-**Cost.** That call's pause includes the first touch of the buffer: 1 to 2 s for 2,600 MiB on small pages, on a loaded machine. It was a skip after 0.5 s. That [can break promise 6](resized-state-pause.md).
+**Cost.** That call's pause includes the first touch of the buffer: 1 to 2 s for 2,600 MiB on small pages, on a loaded machine. It was a skip after 0.5 s. That [broke promise 6](resized-state-pause.md), so a buffer now [keeps its mapping](../buffers-that-grow.md), and the script allows a skip at the first growth.

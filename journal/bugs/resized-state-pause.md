@@ -8,4 +8,8 @@ Script: `test/privileged/stalls/resized-state-pause.sh`. A model found it by com
 
 **What was tried.** Both ways have been built. Release 0.5.0 gave up after `max_stall`, and so could skip every call of a model that adapts its mesh before each. The pages cannot be made ready earlier, since only the protect call gives the size. To keep a buffer of the whole cap ready would take memory that the job may need.
 
-**Open.** A long pause costs less than a job that never saves. The script is expected to fail.
+**Fix.** A buffer [keeps its mapping](../buffers-that-grow.md) when it is resized, so only new pages cost time. A plain call with protected regions gives up on those at `max_stall`, and the buffer then grows ahead of the state.
+
+**Test.** The script, which failed before the fix, and `buffer-grows-ahead.sh` beside it.
+
+**Cost.** Such a call is skipped, and such a rank takes up to one more state of spare memory.

@@ -3,6 +3,8 @@
  * except while Kedge writes, since the agent would take a program's stray write for part of the snapshot. */
 #include "private.h"
 
+#include <sys/resource.h>
+
 static void unmap(struct mapping *m) {
   if (m->base) munmap(kdg_pointer(m->reserved.start), m->reserved.end - m->reserved.start);
   *m = (struct mapping){0};
@@ -14,15 +16,16 @@ void kdg_unmap_all(kedge_t *k) {
 
 /* The buffer starts on a block, so that its huge pages are mapped whole. The
  * notes come first, in shared memory, which is never write-protected. */
-static bool map(struct mapping *m, uint64_t id, uint64_t bytes, int fd) {
-  uint64_t chunks = bytes / CHUNK + 1, notes = kdg_up(2 * chunks, kdg_page()), total = notes + BLOCK + kdg_up(bytes, kdg_page());
+static bool map(struct mapping *m, uint64_t id, uint64_t bytes, uint64_t reach, int fd) {
+  uint64_t chunks = reach / CHUNK + 1, notes = kdg_up(2 * chunks, kdg_page()), total = notes + BLOCK + kdg_up(reach, kdg_page());
   char *start = mmap(NULL, total, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (start == MAP_FAILED) return false;
   char *base = kdg_pointer(kdg_up((uintptr_t)start + notes, BLOCK));
   *m = (struct mapping){.id = id, .bytes = bytes, .base = base, .populated = (unsigned char *)start, .writable = (unsigned char *)start + chunks};
+  m->reach = reach;
   m->reserved = (struct range){(uintptr_t)start, (uintptr_t)start + total};
   if (mmap(start, notes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED ||
-      (bytes && mmap(base, bytes, PROT_READ, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED))
+      (reach && mmap(base, reach, PROT_READ, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED))
     return unmap(m), false;
   madvise(start, total, MADV_DONTFORK);
   madvise(start, total, MADV_DONTDUMP);
@@ -40,15 +43,44 @@ void kdg_unmap(kedge_t *k, uint64_t id) {
   if (m) unmap(m);
 }
 
+/* How far to map a buffer, so that it can grow where it lies. As in internal/node/tier/slab.go. */
+static uint64_t reach_for(uint64_t bytes) {
+  struct rlimit space;
+  bool costs_nothing = !getrlimit(RLIMIT_AS, &space) && space.rlim_cur == RLIM_INFINITY;
+  return bytes >= 64 << 20 && costs_nothing ? bytes + kdg_min(3 * bytes, (uint64_t)1 << 40) : bytes;
+}
+
+/* The mapping of the same memfd at an earlier size, unless it is being written. */
+static struct mapping *earlier_size(kedge_t *k, uint64_t id) {
+  struct mapping *latest = NULL;
+  for (struct mapping *m = k->copier->mappings; m < k->copier->mappings + MAPPINGS; m++) {
+    bool same_memfd = m->base && id >> MEMFD_SHIFT && m->id >> MEMFD_SHIFT == id >> MEMFD_SHIFT;
+    bool idle = m != k->copier->snapshot.buffer && !m->unbarred.end;
+    if (same_memfd && idle && m->id < id && (!latest || m->id > latest->id)) latest = m;
+  }
+  return latest;
+}
+
+/* A size that the rank never saw may have been smaller, and then cut pages off. */
+static void resize_mapping(struct mapping *m, uint64_t id, uint64_t bytes) {
+  uint64_t kept = id == m->id + 1 ? kdg_min(m->bytes, bytes) / CHUNK : 0;
+  memset(m->populated + kept, 0, m->bytes / CHUNK + 1 - kept);
+  m->id = id, m->bytes = bytes, m->allocated = false, m->wanted = (struct range){0, 0};
+}
+
 /* Returns the buffer that the message names, or NULL with errno. */
 struct mapping *kdg_map(kedge_t *k, const struct message *message, int fd) {
   uint64_t id = message->arg[0], bytes = message->arg[1];
   struct mapping *found = kdg_mapped(k, id), *oldest = NULL;
   if (found) return found;
+  struct mapping *earlier = earlier_size(k, id);
+  if (earlier && bytes <= earlier->reach) return resize_mapping(earlier, id, bytes), kdg_mapped(k, id);
+  if (earlier) unmap(earlier);
   for (struct mapping *m = k->copier->mappings; m < k->copier->mappings + MAPPINGS; m++)
     if (m != k->copier->snapshot.buffer && (!oldest || m->used_at < oldest->used_at)) oldest = m;
   unmap(oldest);
-  return map(oldest, id, bytes, fd) ? kdg_mapped(k, id) : NULL;
+  /* After mlockall, all of the reach counts against `ulimit -l`. */
+  return map(oldest, id, bytes, reach_for(bytes), fd) || map(oldest, id, bytes, bytes, fd) ? kdg_mapped(k, id) : NULL;
 }
 
 /* Lets this process write to some bytes of a buffer, until kdg_bar_buffers. */

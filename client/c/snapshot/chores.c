@@ -21,8 +21,6 @@ void kdg_resize_region(kedge_t *k, uint64_t from, uint64_t to) { k->copier->regi
 
 uint64_t kdg_region_bytes(const kedge_t *k) { return k->copier->region_bytes; }
 
-bool kdg_copies(const kedge_t *k) { return k->copier->mode == COPY; }
-
 /* Has the buffers of the next snapshot made ready. */
 void kdg_expect(kedge_t *k) {
   if (atomic_exchange(&k->copier->prepare_at, kdg_after(PREPARE_DELAY)) == NEVER) kdg_wake(k);

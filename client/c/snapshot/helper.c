@@ -22,7 +22,8 @@ static void hear_agent(kedge_t *k, struct chores *c) {
   while (k->copier->side >= 0 && (got = kdg_receive(k->copier->side, &m, &fd)) > 0) {
     if (m.kind == BUFFER) kdg_map(k, &m, fd);
     struct mapping *buffer = m.kind == ALLOCATED ? kdg_mapped(k, m.arg[0]) : NULL;
-    if (buffer) buffer->allocated = true, buffer->wanted = (struct range){0, kdg_min(buffer->bytes, c->asked_bytes)};
+    uint64_t wanted = k->copier->outgrew ? UINT64_MAX : c->asked_bytes;
+    if (buffer) buffer->allocated = true, buffer->wanted = (struct range){0, kdg_min(buffer->bytes, wanted)};
     if (m.kind == VOUCH) kdg_take_vouch(k, &m);
     if (m.kind == PREPARED) c->prepared = true;
     if (m.kind == COPIED && k->copier->snapshot.view.table && m.arg[0] == k->copier->snapshot.seq) k->copier->snapshot.finishing = true;
@@ -39,7 +40,8 @@ static void ask_for_buffers(kedge_t *k, struct chores *c) {
   if (k->copier->prepare_at > kdg_now()) return;
   k->copier->prepare_at = NEVER;
   c->asked_bytes = k->copier->region_bytes + k->copier->file_bytes;
-  if (c->asked_bytes) kdg_send(k->copier->side, &(struct message){.kind = PREPARE, .arg = {c->asked_bytes}}, NULL, 0);
+  uint64_t growth = k->copier->outgrew ? k->copier->growth : 0;
+  if (c->asked_bytes) kdg_send(k->copier->side, &(struct message){.kind = PREPARE, .arg = {c->asked_bytes, growth}}, NULL, 0);
   c->prepared = false;
 }
 

@@ -26,6 +26,15 @@ int kdg_draft_snapshot(kedge_t *k, struct attempt *a, struct gate *gate) {
   return code;
 }
 
+/* The agent can have no buffer ready for a state whose size has just changed by much, so the call does not wait for one. */
+void kdg_note_size(kedge_t *k, struct attempt *a) {
+  uint64_t now = k->copier->region_bytes, before = k->copier->called_bytes;
+  bool resized = before && (now > before + before / 64 || now < before - before / 64);
+  if (resized && (a->by_value || k->copier->mode == COPY)) a->flags |= GROWN;
+  k->copier->growth = before && now > before ? now - before : 0;
+  k->copier->called_bytes = now;
+}
+
 /* Takes the buffer that the agent's reply names. Returns false with errno. */
 bool kdg_accept_buffer(kedge_t *k, const struct message *reply, int fd) { return (k->copier->draft.buffer = kdg_map(k, reply, fd)); }
 
@@ -48,11 +57,12 @@ static void parts_without_span(const struct view *v, const struct item *r, const
 
 /* A new page can cost a hundred times its copy. Usually the helper has mapped all that the call will write.
  * What it has not is done first, as part of the wait for a buffer, so that the call can still give up.
- * A call that may not give up maps all its pages, or the next call might have to, beyond its own patience. */
+ * A call that may not give up maps all its pages, or the next call might have to, beyond its own patience.
+ * Promise 6 counts them as part of the copy of a state by value that has grown. */
 int kdg_map_pages(kedge_t *k, struct attempt *a) {
   const struct view *v = &k->copier->draft.view;
   const struct span *span = v->spans;
-  bool all = a->flags & (KEDGE_REQUIRED | GROWN);
+  bool all = a->flags & KEDGE_REQUIRED || (a->flags & GROWN && a->by_value);
   int64_t start = kdg_now(), deadline = all ? NEVER : a->deadline;
   bool mapped = true;
   for (const struct item *r = a->regions->at; mapped && r < a->regions->at + a->regions->count; r++) {
@@ -66,6 +76,7 @@ int kdg_map_pages(kedge_t *k, struct attempt *a) {
     }
   }
   if (all) kdg_extend(a, start);
+  else if (a->flags & GROWN && kdg_now() - a->started > k->max_stall / 4) k->copier->outgrew = true;
   if (mapped) return KEDGE_OK;
   kdg_expect(k);
   return kdg_fail(k, KEDGE_SKIPPED, "%s", PAGES_NOT_READY);

@@ -34,6 +34,9 @@ struct snapshot {
 struct copier {
   struct snapshot draft; /* of the call that is under way, until it is opened */
   _Atomic uint64_t region_bytes, file_bytes;
+  uint64_t called_bytes;   /* region_bytes, at the last call */
+  _Atomic uint64_t growth; /* from the call before to that */
+  atomic_bool outgrew;     /* new pages have taken much of a plain call's max_stall, so the buffer should grow ahead of the state */
   enum mode mode;
   char mode_reason[REASON_BYTES];
   int64_t pause;

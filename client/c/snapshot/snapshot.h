@@ -17,6 +17,7 @@ struct view {
 /* One of the agent's buffers. */
 struct mapping {
   uint64_t id, bytes;
+  uint64_t reach;           /* the bytes that are mapped; those beyond the buffer's end may not be touched */
   char *base;               /* NULL if the slot is free */
   unsigned char *populated; /* for each chunk: its page table is filled */
   unsigned char *writable;  /* for each chunk */
@@ -87,7 +88,6 @@ void kdg_stop_helper(kedge_t *k);
 /* chores.c */
 void kdg_resize_region(kedge_t *k, uint64_t from, uint64_t to);
 uint64_t kdg_region_bytes(const kedge_t *k);
-bool kdg_copies(const kedge_t *k);
 void kdg_expect(kedge_t *k);
 void kdg_want_huge_pages(kedge_t *k, struct item *region);
 
@@ -110,6 +110,7 @@ void kdg_free_table(struct view *view);
 /* pause.c */
 void kdg_begin_pause(kedge_t *k);
 int kdg_draft_snapshot(kedge_t *k, struct attempt *a, struct gate *gate); /* gate is NULL without outputs */
+void kdg_note_size(kedge_t *k, struct attempt *a);
 bool kdg_has_buffer(const kedge_t *k);
 void kdg_void_draft(kedge_t *k, const char *cause, const char *why);
 void kdg_end_pause(kedge_t *k, const struct attempt *a);

@@ -350,3 +350,13 @@ def test_each_result_of_the_header_has_an_exception():
     results = (Path(__file__).parents[2] / "c" / "kedge.h").read_text().split("KEDGE_OK = 0")[1].split("}")[0]
     codes = sorted(int(code) for code in re.findall(r"= (-?\d+)", results))
     assert sorted(kind.code for kind in kedge.Error.__subclasses__()) == codes
+
+
+def test_a_resized_buffer_takes_every_byte(connect):
+    with connect(snapshot="copy") as k:
+        for step, mebibytes in enumerate([65, 99, 3, 80, 270, 66], 1):
+            u = np.arange((mebibytes << 17) + step) + step
+            k.save(step, {"u": u}, required=True)
+            k.wait()
+            with k.load() as saved:
+                assert np.array_equal(saved["u"], u)

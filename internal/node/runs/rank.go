@@ -80,6 +80,22 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 	return buffers, release
 }
 
+// GrowAhead implements snapshot.Grower.
+func (k *rank) GrowAhead(ctx context.Context, bytes, growth int64) (grown bool) {
+	host := k.host
+	host.Lock()
+	defer host.Unlock()
+	_ = host.Await(ctx, func() (settled bool) {
+		if k.bytes != bytes || k.restoring() {
+			return true
+		}
+		var busy bool
+		grown, busy = host.held.Pool.Growth.Ahead(k.id, bytes, growth)
+		return !busy
+	})
+	return grown
+}
+
 // awaitRestores returns once no rank here is being restored. It polls, since all of the
 // node's ranks would otherwise wake at each step of every other's restore.
 func (k *rank) awaitRestores(ctx context.Context) {

@@ -18,7 +18,7 @@ type Region = bundle.Region
 
 // Buffer is a memfd, mapped into the agent.
 type Buffer interface {
-	// ID is never shared with another memfd, so a rank can keep its mapping.
+	// ID is never shared with another memfd, so a rank can keep its mapping. See MEMFD_SHIFT in protocol.h.
 	ID() uint64
 	Fd() int
 	// Bytes may be longer than the shard in it.

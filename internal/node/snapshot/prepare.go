@@ -15,8 +15,14 @@ const (
 
 // preparation is a rank's request for buffers. Its context ends with the next.
 type preparation struct {
-	ctx   context.Context
-	bytes int64
+	ctx           context.Context
+	bytes, growth int64
+}
+
+// Grower is a Rank whose buffer can grow before its state does.
+type Grower interface {
+	// GrowAhead waits until the buffer is idle, and reports whether it has made room for more such growth.
+	GrowAhead(ctx context.Context, bytes, growth int64) bool
 }
 
 // serveSide answers the rank's helper thread until the side socket closes.
@@ -26,6 +32,9 @@ func (s *session) serveSide(connected context.Context) {
 	preparer.Go(func() {
 		for p := range wanted {
 			s.prepare(connected, p, mapped)
+			if s.growAhead(p) {
+				s.prepare(connected, p, mapped)
+			}
 		}
 	})
 	defer preparer.Wait()
@@ -49,9 +58,15 @@ func (s *session) serveSide(connected context.Context) {
 			discard(wanted)
 			ctx, cancel := context.WithCancel(connected)
 			outdate = cancel
-			wanted <- preparation{ctx, int64(min(m.arg[0], maxBytes))}
+			wanted <- preparation{ctx, int64(min(m.arg[0], maxBytes)), int64(min(m.arg[1], maxBytes))}
 		}
 	}
+}
+
+// growAhead comes after the buffers for the present size, since a call may need those first.
+func (s *session) growAhead(p preparation) bool {
+	rank, can := s.rank.(Grower)
+	return can && p.growth > 0 && p.ctx.Err() == nil && rank.GrowAhead(p.ctx, p.bytes, p.growth)
 }
 
 // discard empties a channel that holds one value at most.

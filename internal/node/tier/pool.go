@@ -37,7 +37,8 @@ type Claim struct {
 // Pool is a node's memory: the buffers that its ranks' shards pass through, and the copies that it keeps with no disk.
 // Buffers are allocated once and reused. One that nobody pins may be taken for something else at any time.
 type Pool struct {
-	Rooms *Rooms
+	Rooms  *Rooms
+	Growth Growth
 
 	ledger ledger
 	life   context.Context
@@ -51,7 +52,7 @@ type Pool struct {
 	job               sizing.Job // without its lists
 	slabs             []*slab
 	byKey             map[Key]*slab
-	lastID, lastTaken uint64
+	memfds, lastTaken uint64
 	claims            map[uint32]Claim
 	budget            budget
 
@@ -80,7 +81,7 @@ func (l Limits) NewPool(s *sched.Scheduler, freed func()) *Pool {
 		capacity: l.Bytes, job: s.Need(0), life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Bursts}, byKey: map[Key]*slab{}, copies: map[*Kept]bool{},
 		sched: s, budget: budget{lean: l.Lean, read: ReadMemory, leftover: math.MaxInt64, changed: make(chan struct{}, 1)},
 	}
-	p.Rooms = &Rooms{ledger: &p.ledger}
+	p.Rooms, p.Growth = &Rooms{ledger: &p.ledger}, Growth{p}
 	p.budget.note(0, ReadMemory())
 	return p
 }
@@ -99,7 +100,7 @@ type Buffer struct {
 	touched *touching
 }
 
-// ID differs for every memfd, and for every size of one.
+// ID names the memfd in its upper half, and rises by 1 with each change of size. So a rank can keep its mapping.
 func (b *Buffer) ID() uint64 { return b.id }
 
 // Fd returns the memfd.

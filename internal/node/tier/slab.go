@@ -40,8 +40,9 @@ type slab struct {
 	// It is not moving, since a label must not wait for the kernel.
 	mapped  sync.RWMutex
 	data    []byte
+	reach   []byte // the whole mapping, of which data is the start
 	unmap   func()
-	id      uint64 // changes with the size, so that a rank maps it afresh
+	id      uint64 // see Buffer.ID
 	touched *touching
 	offer   atomic.Pointer[Ticket] // through which a rank may take it without asking
 
@@ -49,18 +50,22 @@ type slab struct {
 	numaNode int    // in which its pages were asked for
 	staged   bool   // it was last taken for a restore
 	guessed  bool   // by StageAhead, and no rank has restored from it in place
+	ahead    bool   // it has its size from Growth.Ahead
 	taken    uint64 // when, by the pool's count
 	contents
 	pins  int // while pinned it keeps its contents and address
 	holds int // while held it is neither shrunk nor closed
 }
 
-func newSlab(grant *Grant) (*slab, error) {
+// memfdShift is MEMFD_SHIFT of client/c/protocol.h.
+const memfdShift = 32
+
+func newSlab(number uint64, grant *Grant) (*slab, error) {
 	fd, err := unix.MemfdCreate("kedge", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create a buffer: %w", rlimit.Name(err))
 	}
-	return &slab{fd: fd, grant: grant, unmap: func() {}}, nil
+	return &slab{fd: fd, id: number << memfdShift, grant: grant, unmap: func() {}}, nil
 }
 
 func (s *slab) size() int64 { return int64(len(s.data)) }
@@ -76,36 +81,57 @@ func (s *slab) allocated() int64 {
 	return stat.Blocks * 512
 }
 
+// reachFor returns how far to map a slab, so that it can grow where it lies and keep its page tables.
+// That takes only addresses. A small slab is quickly mapped anew.
+func reachFor(size int64) int64 {
+	if _, limited := rlimit.AddressSpace.Value(); limited || size < 64<<20 {
+		return size
+	}
+	return size + min(3*size, 1<<40)
+}
+
 // resize keeps the contents. New pages are yet to be allocated.
-func (s *slab) resize(size int64, id uint64, numaNode int, allocated func()) error {
+func (s *slab) resize(size int64, numaNode int, allocated func()) error {
 	s.mapped.Lock()
 	defer s.mapped.Unlock()
 	s.moving.Lock()
 	defer s.moving.Unlock()
-	if err := rlimit.CheckMapping(size); err != nil {
-		return err
-	}
-	data, unmap, err := mapAligned(s.fd, size)
-	if err != nil {
-		return err
+	reach, unmap, moves := s.reach, s.unmap, size > int64(len(s.reach))
+	if moves {
+		err := rlimit.CheckMapping(size)
+		if err == nil {
+			reach, unmap, err = mapAligned(s.fd, reachFor(size))
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if err := unix.Ftruncate(s.fd, size); err != nil {
-		unmap()
+		if moves {
+			unmap()
+		}
 		return fmt.Errorf("size a buffer of %d bytes: %w", size, rlimit.Name(err))
 	}
-	s.unmap()
+	var warm int64
+	if moves {
+		s.unmap()
+	} else if s.ready() {
+		warm = s.size()
+	}
+	data := reach[:size:size]
 	s.grant.resize(size)
 	prefer(data, numaNode)
 	var t *touching
 	t = newTouching(size, pieceBytes, func(from, to int64) error {
 		s.mapped.RLock()
 		defer s.mapped.RUnlock()
-		if s.touched != t {
+		if s.touched != t || to <= warm {
 			return nil
 		}
 		return s.allocate(from, to)
 	}, allocated)
-	s.data, s.unmap, s.id, s.numaNode, s.touched = data, unmap, id, numaNode, t
+	s.data, s.reach, s.unmap, s.numaNode, s.touched, s.ahead = data, reach, unmap, numaNode, t, false
+	s.id++
 	return nil
 }
 
@@ -138,5 +164,5 @@ func (s *slab) close(evict bool) {
 	}
 	_ = unix.Close(s.fd)
 	s.grant.Release()
-	s.data, s.touched, s.contents = nil, nil, contents{}
+	s.data, s.reach, s.touched, s.contents = nil, nil, nil, contents{}
 }

@@ -151,7 +151,7 @@ func (p *Pool) remove(s *slab) {
 	p.slabs = slices.DeleteFunc(p.slabs, func(other *slab) bool { return other == s })
 }
 
-// slowToMap is a size from which a call would notice that its buffer has changed, since the agent and the rank then map all of it anew.
+// slowToMap is a size from which a call would notice that its buffer has changed, since it must then wait for the agent.
 const slowToMap = 256 << 20
 
 // fit makes s, or a new slab if s is nil, hold size bytes for rank and not many more.
@@ -159,11 +159,12 @@ const slowToMap = 256 << 20
 func (p *Pool) fit(s *slab, rank uint32, size int64) (*slab, error) {
 	if s == nil {
 		var err error
-		if s, err = newSlab(p.ledger.grant(forBuffers, 0)); err != nil {
+		p.memfds++
+		if s, err = newSlab(p.memfds, p.ledger.grant(forBuffers, 0)); err != nil {
 			return nil, err
 		}
 		p.slabs = append(p.slabs, s)
-	} else if s.size() >= size && (s.holds > 0 || s.size() <= size+size/16) {
+	} else if s.size() >= size && (s.holds > 0 || s.size() <= size+size/16 || p.Growth.stays(s, rank, size)) {
 		if !s.touched.failed() {
 			return s, nil
 		}
@@ -175,11 +176,10 @@ func (p *Pool) fit(s *slab, rank uint32, size int64) (*slab, error) {
 	if claim, here := p.claims[rank]; here {
 		numaNode = claim.NumaNode
 	}
-	p.lastID++
 	p.budget.wake()
 	p.pages.makeWay()
 	defer p.pages.makeWay()
-	if err := s.resize(size, p.lastID, numaNode, p.freed); err != nil {
+	if err := s.resize(size, numaNode, p.freed); err != nil {
 		if s.holds == 0 {
 			p.remove(s)
 		}

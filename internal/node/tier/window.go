@@ -24,12 +24,12 @@ func (p *Pool) OpenWindow(key Key, bytes int64) *Window {
 	if s == nil || !p.withdraw(s) || !s.whole || s.forms == nil || !p.canSpare(bytes) {
 		return nil
 	}
-	own, err := newSlab(p.ledger.grant(forWork, 0))
+	p.memfds++
+	own, err := newSlab(p.memfds, p.ledger.grant(forWork, 0))
 	if err != nil {
 		return nil
 	}
-	p.lastID++
-	if own.resize(bytes, p.lastID, s.numaNode, func() {}) != nil {
+	if own.resize(bytes, s.numaNode, func() {}) != nil {
 		own.close(false)
 		return nil
 	}
