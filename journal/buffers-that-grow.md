@@ -22,3 +22,9 @@ These are single runs on small pages, on a machine with a load of 60 to 100. `ma
 | One rank grows from 100 to 1,600 MiB, by 300 at each call | Three calls took 357, 615 and 669 ms. The agent answered two too late. | The first was skipped at 100 ms. The others took 238 to 345 ms, with their copies. The buffer ended at 2,800 MiB. |
 | Two ranks swap 50 and 500 MiB under a cap of 1,050 | All five were saved. The first took 757 ms. | The first was skipped, and four were saved. |
 | The same under a cap of 720 | Three of five were skipped. | Three of five were skipped, for lack of room. |
+
+## The third call
+
+Skips were expected to follow the doublings, and not the calls. That holds for one rank. But any rank's skip is the job's, and ranks grow at different calls. In `moving-front-never-saves.sh`, another of four ranks grows tenfold before each call, and all four calls were skipped. With thousands of ranks that could go on for hours.
+
+Nothing can warm those pages in time, short of giving every rank the memory of the largest that it may become. So either the bound gives way there, or the job stops saving. Once two calls in a row were skipped, a resized call now takes the time for its new pages, and the script's third call is saved. The limits of the promises say so. Such a job saves at every third call, where 0.6.0 saved at each with a longer pause. It can pass `KEDGE_REQUIRED` to have that back.

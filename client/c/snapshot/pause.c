@@ -58,11 +58,12 @@ static void parts_without_span(const struct view *v, const struct item *r, const
 /* A new page can cost a hundred times its copy. Usually the helper has mapped all that the call will write.
  * What it has not is done first, as part of the wait for a buffer, so that the call can still give up.
  * A call that may not give up maps all its pages, or the next call might have to, beyond its own patience.
- * Promise 6 counts them as part of the copy of a state by value that has grown. */
+ * Promise 6 counts them as part of the copy of a state by value that has grown. An overdue call
+ * takes that time too, or a job in which some rank outgrows its buffer before each call would never be saved. */
 int kdg_map_pages(kedge_t *k, struct attempt *a) {
   const struct view *v = &k->copier->draft.view;
   const struct span *span = v->spans;
-  bool all = a->flags & KEDGE_REQUIRED || (a->flags & GROWN && a->by_value);
+  bool excused = a->flags & GROWN && (a->by_value || a->overdue), all = excused || a->flags & KEDGE_REQUIRED;
   int64_t start = kdg_now(), deadline = all ? NEVER : a->deadline;
   bool mapped = true;
   for (const struct item *r = a->regions->at; mapped && r < a->regions->at + a->regions->count; r++) {

@@ -53,6 +53,7 @@ struct attempt {
   int64_t step, started, deadline;
   unsigned flags;
   bool by_value;
+  bool overdue; /* the run's last two calls were not saved */
   uint64_t seq;
   const struct items *regions;
   struct items files;

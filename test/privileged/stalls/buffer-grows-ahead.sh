@@ -2,6 +2,7 @@
 # A rank in C refines its mesh from 300 to 1,100 MiB before a plain call. Buffers are on small pages, memory is plentiful, and there is no fault.
 # Wrong: the buffer grows by just that, so a model that goes on refining has every call skipped for new pages.
 # Right (snapshots.md): the buffer doubles before the next call, and the rank maps it all. With CONTROL=1 the check is for the state's size.
+# Runs alone, since on a busy machine the agent may not answer the call in time.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KEDGE_SNAPSHOT=copy UNTOUCHED=1 GOMAXPROCS=4
 build resizer.c rank
