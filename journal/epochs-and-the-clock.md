@@ -20,7 +20,7 @@ The mistake was to take the billion IDs of an epoch as given. A job that saves e
 
 ## The rule now
 
-An epoch's number is the time of its claim, in ticks of 60 ms since 2026, and it has a million IDs. So IDs rise by 10^9 a minute, as those of `kedge recover` did, and stay below 2^53 until 2041. The number needs nothing from the log, which may be a backup of any age.
+An epoch's number is the time of its claim, in ticks of 60 ms since the last day of 2025, and it has a million IDs. So IDs rise by 10^9 a minute, as those of `kedge recover` did, and stay below 2^53 until 2041. The number needs nothing from the log, which may be a backup of any age.
 If the store knows of that number or a later one, the claim takes the next one up. So a clock that is slow, or stands in 1970, lowers no ID. One that is past 2041 is ignored, and one that is just short of that leaves a billion epochs.
 
 Agents take longer than a tick to start. A command without agents can be quicker, so it waits for its tick to pass before it returns. That replaced the rule by which such commands took their predecessor's number again.
@@ -52,6 +52,6 @@ The simulation also runs with epochs that end after four IDs. At first they went
 ## What is left
 
 After a backup is put back, the clocks must agree within the time that this takes. A clock that was once far ahead leaves the store's epochs counting by one, and a backup can then bring them again. Nonces still tell the two histories apart, and four scripts make such a clock to show that.
-A store that 0.6.0 recovered in the last two minutes before the upgrade is ahead of the clock for that long.
+A store that 0.6.0 has recovered can be ahead of the clock, so the ticks [begin a day early](bugs/old-recover-outruns-the-clock.md).
 
 **Cost.** IDs have 15 digits, so every command that takes one also takes `--step`. A command without agents takes up to 60 ms longer.
