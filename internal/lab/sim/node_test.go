@@ -74,6 +74,7 @@ type process struct {
 	down              *pb.Down
 	fence, confirm    uint64
 	lineage           *pb.Lineage
+	lastCall          *pb.LastCall
 	parts             []*part
 	tasks             map[uint64]*pb.TaskReport
 	damage            []*pb.Damage
@@ -257,6 +258,9 @@ func (w *world) report(n *node) *pb.Up {
 		report.Tasks = append(report.Tasks, n.tasks[id])
 	}
 	for _, p := range n.parts {
+		if last := n.lastCall; p.seq > 0 && (last.GetRun() != p.run.id || p.seq > last.Seq) {
+			n.lastCall = &pb.LastCall{Run: p.run.id, Seq: p.seq}
+		}
 		r := p.report()
 		for i, a := range r.Attempts {
 			if w.stranded(a.Bundle) {
@@ -266,6 +270,7 @@ func (w *world) report(n *node) *pb.Up {
 		}
 		report.Runs = append(report.Runs, r)
 	}
+	report.LastCall = n.lastCall
 	n.reportMemory(report)
 	return &pb.Up{Report: report, Records: slices.Sorted(maps.Keys(n.records)), Fence: n.fence, Confirm: n.confirm, Notices: n.notices}
 }
