@@ -26,9 +26,11 @@ func (s *story) rollBack(nonce uint64, pinNewer bool) {
 	require.Empty(s, s.ask(command).Error)
 }
 
+const leftover = 77 // a bundle
+
 // leave gives the first node a copy of a call that was never committed.
-func (s *story) leave(run string, bundle uint64) {
-	s.ups[0].Report.Holdings = append(s.ups[0].Report.Holdings, &pb.Holding{Bundle: bundle, Run: run, Seq: 9, Synced: true})
+func (s *story) leave(run string) {
+	s.ups[0].Report.Holdings = append(s.ups[0].Report.Holdings, &pb.Holding{Bundle: leftover, Run: run, Seq: 9, Synced: true})
 }
 
 func TestUnknownCopiesGoForRoomOnlyAfterARollbackAndOnceTheStoreLogHasPassedThemOver(t *testing.T) {
@@ -87,18 +89,18 @@ func TestALaterRunsCopiesAreNoPinsOfARollback(t *testing.T) {
 	holdings := s.ups[0].Report.Holdings
 	s.claim("fourth", "a", "b")
 	s.hello.Settings.Nodes, s.ups[0].Report.Holdings = 2, holdings
-	s.leave("run2", 77)
+	s.leave("run2")
 	s.pass(time.Minute)
 	run, _ := s.resume("run3")
 	s.saveOne(run)
 	s.pass(time.Minute)
-	require.Equal(t, []uint64{77}, s.obeyDrops())
+	require.Equal(t, []uint64{leftover}, s.obeyDrops())
 	require.NotNil(t, holding(s.ups[0], unknown))
 }
 
 func TestARollbackThatHasHeardAllNodesLeavesNoCopiesInDoubt(t *testing.T) {
 	s, _ := drainedOnce(t)
-	s.leave("run1", 77)
+	s.leave("run1")
 	s.ups[0].Report.Runs = nil
 	s.restart()
 	s.pass(time.Minute)
@@ -107,30 +109,30 @@ func TestARollbackThatHasHeardAllNodesLeavesNoCopiesInDoubt(t *testing.T) {
 	s.restart()
 	s.pass(time.Minute)
 	s.resume("run2")
-	require.Equal(t, []uint64{77}, s.obeyDrops())
+	require.Equal(t, []uint64{leftover}, s.obeyDrops())
 }
 
 func TestTheCopiesOfAnEarlierEpochsThinnedDrainAreNotInDoubt(t *testing.T) {
 	s, _ := overlap(t)
-	s.leave("run1", 77)
-	holding(s.ups[0], 77).Thinned = true
+	s.leave("run1")
+	holding(s.ups[0], leftover).Thinned = true
 	s.loseDisks()
 	s.resume("run2")
-	require.Equal(t, []uint64{77}, s.obeyDrops())
+	require.Equal(t, []uint64{leftover}, s.obeyDrops())
 }
 
 func TestOnlyACallThatSomeNodeNeverMadeIsNotInDoubt(t *testing.T) {
 	s, unknown := overlap(t)
-	s.leave("run1", 77)
+	s.leave("run1")
 	for _, h := range s.ups[0].Report.Holdings {
 		h.Synced = false
 	}
 	s.loseDisks()
 	s.resume("run2")
-	s.ups[0].Report.LastCall = &pb.LastCall{Run: "run1", Seq: holding(s.ups[0], 77).Seq}
+	s.ups[0].Report.LastCall = &pb.LastCall{Run: "run1", Seq: holding(s.ups[0], leftover).Seq}
 	s.pass(time.Minute)
 	require.Empty(t, s.obeyDrops())
 	s.ups[1].Report.LastCall = &pb.LastCall{Run: "run1", Seq: holding(s.ups[0], unknown).Seq}
 	s.pass(time.Minute)
-	require.Equal(t, []uint64{77}, s.obeyDrops())
+	require.Equal(t, []uint64{leftover}, s.obeyDrops())
 }
