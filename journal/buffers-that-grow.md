@@ -23,6 +23,10 @@ These are single runs on small pages, on a machine with a load of 60 to 100. `ma
 | Two ranks swap 50 and 500 MiB under a cap of 1,050 | All five were saved. The first took 757 ms. | The first was skipped, and four were saved. |
 | The same under a cap of 720 | Three of five were skipped. | Three of five were skipped, for lack of room. |
 
+Later runs had a load of 150 to 330. As one rank grew from 100 to 1,300 MiB, a save by value saved all four calls, and a diskless node with no cap all but the first. Under caps that left no room ahead, 1,660 MiB with a disk and 3,000 without, only one call of four was saved. So a tight cap costs such a model checkpoints.
+
+Sixteen ranks on one node went from 40 to 190 MiB each, under a cap of 4,000 and the default `max_stall`. In two alternating rounds, 0.6.0 saved 1 and 2 calls of 6, and this code 3 and 6. The load fell meanwhile, which favours this code. The buffers never passed the cap in any run.
+
 ## The third call
 
 Skips were expected to follow the doublings, and not the calls. That holds for one rank. But any rank's skip is the job's, and ranks grow at different calls. In `moving-front-never-saves.sh`, another of four ranks grows tenfold before each call, and all four calls were skipped. With thousands of ranks that could go on for hours.
