@@ -73,7 +73,7 @@ func (c *Console) carryOut(ctx context.Context, command *pb.Command) (*pb.Answer
 		if err := c.checkWriter(ctx); err != nil {
 			return nil, err
 		}
-		onNodes := command.Verb == pb.Command_UNPIN && c.pinnedOnNodes(ctx, command.Id)
+		offStore := c.stateOffStore(ctx, command)
 		id, err := visitor.Do(ctx, command)
 		if errors.Is(err, ledger.ErrFenced) {
 			continue // agents have just started
@@ -83,18 +83,27 @@ func (c *Console) carryOut(ctx context.Context, command *pb.Command) (*pb.Answer
 			return nil, timedOut(ctx, err)
 		}
 		c.remark("no agents are running, so this was done on the store; the next ones go on from it")
-		if onNodes {
-			return &pb.Answer{Checkpoints: []*pb.CheckpointInfo{{Id: id, State: "saved"}}}, nil
+		if offStore != "" {
+			c.remark("the store does not have it; if the rule names it and its nodes are gone, unpin it again while agents are running")
+			return &pb.Answer{Checkpoints: []*pb.CheckpointInfo{{Id: id, State: offStore}}}, nil
 		}
 		all, err := stored.List(ctx, c.client.Store())
 		return infos(slices.DeleteFunc(all, func(k *stored.Checkpoint) bool { return k.Info.Id != id })), timedOut(ctx, err)
 	}
 }
 
-// pinnedOnNodes reports whether the store log knows of a pin that it does not have. Only agents can delete that.
-func (c *Console) pinnedOnNodes(ctx context.Context, id uint64) bool {
-	entry, _ := ledger.Read(ctx, c.client.Store()) // the command itself reports a log that cannot be read
-	return slices.Contains(entry.GetPins(), id) && !ledger.Lists(entry, id)
+// stateOffStore returns the state of a checkpoint that is to be unpinned, if the store does not have it. Only agents can delete that.
+func (c *Console) stateOffStore(ctx context.Context, command *pb.Command) string {
+	if command.Verb != pb.Command_UNPIN || command.Missed {
+		return ""
+	}
+	switch entry, err := ledger.Read(ctx, c.client.Store()); {
+	case err != nil, ledger.Lists(entry, command.Id): // the command itself reports a log that cannot be read
+		return ""
+	case slices.Contains(entry.Pins, command.Id):
+		return "saved"
+	}
+	return "unknown"
 }
 
 // checkWriter keeps root from leaving files in a user's store that the user cannot read.
