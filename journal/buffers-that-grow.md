@@ -31,4 +31,4 @@ Sixteen ranks on one node went from 40 to 190 MiB each, under a cap of 4,000 and
 
 Skips were expected to follow the doublings, and not the calls. That holds for one rank. But any rank's skip is the job's, and ranks grow at different calls. In `moving-front-never-saves.sh`, another of four ranks grows tenfold before each call, and all four calls were skipped. With thousands of ranks that could go on for hours.
 
-Nothing can warm those pages in time, short of giving every rank the memory of the largest that it may become. So either the bound gives way there, or the job stops saving. Once two calls in a row were skipped, a resized call now takes the time for its new pages, and the script's third call is saved. The limits of the promises say so. Such a job saves at every third call, where 0.6.0 saved at each with a longer pause. It can pass `KEDGE_REQUIRED` to have that back.
+Nothing can warm those pages in time, short of giving every rank the memory of the largest that it may become. So either the bound gives way there, or the job stops saving. Once two calls in a row were skipped, a resized call now takes the time for its new pages, and the script's third call is saved. That breaks promise 6, and is an [open bug](bugs/third-call-pause.md). Such a job saves at every third call, where 0.6.0 saved at each with a longer pause. It can pass `KEDGE_REQUIRED` to have that back.

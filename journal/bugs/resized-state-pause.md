@@ -10,7 +10,7 @@ Script: `test/privileged/stalls/resized-state-pause.sh`. A model found it by com
 
 **Fix.** A buffer [keeps its mapping](../buffers-that-grow.md) when it is resized, so only new pages cost time. A plain call with protected regions gives up on those at `max_stall`, and the buffer then grows ahead of the state.
 
-**What is left.** A call that follows two skipped ones still takes the time for its new pages. Without that, a front that moves from rank to rank had every call skipped (`test/privileged/stalls/moving-front-never-saves.sh`).
+**What is left.** A call that follows two skipped ones [still takes the time](third-call-pause.md) for its new pages. Without that, a front that moves from rank to rank had every call skipped (`test/privileged/stalls/moving-front-never-saves.sh`).
 
 **Test.** The script, which failed before the fix, and `buffer-grows-ahead.sh` beside it.
 
