@@ -101,6 +101,7 @@ command with your own nodes' rates. No cluster is needed.`,
 	})
 	flags.DurationVar(&c.Pause, "pause", 0, "the slowest rank's pause (default one copy at --memory-rate)")
 	flags.DurationVar(&c.Slowdown, "slowdown", 0, "what a checkpoint adds to the steps after it (default worked out from the cores and rates)")
+	flags.DurationVar(&c.SaveTime, "save-time", 0, "from a checkpoint call until it is saved (default worked out likewise)")
 	flags.IntVar(&node.Cores, "cores", node.Cores, "the cores of a node that could have a rank")
 	flags.Var(&c.AgentCore, "agent-core", "the agent's own: none, a free one of --cores, or a spare one beside them")
 	flags.Var((*units.Rate)(&node.CoreRate), "core-rate", "how fast that core sends and receives at once")

@@ -63,6 +63,7 @@ type ledger struct {
 	recoveries  []time.Duration
 	allocations int
 	saves       int
+	savesLost   int // the times that a restore did not get the last checkpoint call
 
 	now       time.Duration // all before it is booked
 	nodes     int64
@@ -70,6 +71,7 @@ type ledger struct {
 	open      Cause // has the time that passes, unless the job computes
 	computing bool
 	saving    bool
+	lastCall  int64 // the step of the last checkpoint call or restore
 	slow      bool
 	struckAt  time.Duration // the first fault since the last step, or 0
 	standing  time.Duration // since a fault stopped the job
@@ -155,7 +157,7 @@ func (l *ledger) take(e event) error {
 	case stepped:
 		return l.step(e)
 	case saving:
-		l.saving = true
+		l.saving, l.lastCall = true, e.N
 		l.saves++
 	case stopping:
 		l.computing, l.phases, l.open = false, leaving, Stopping
@@ -228,7 +230,10 @@ func (l *ledger) restore(e event) error {
 	for _, step := range l.kept[e.N:] {
 		l.lost[Redone] += l.stepTime + step.extra
 	}
-	l.kept = l.kept[:e.N]
+	if e.N < l.lastCall {
+		l.savesLost++
+	}
+	l.kept, l.lastCall = l.kept[:e.N], e.N
 	l.enter(e.At, l.phases.waiting)
 	l.computing = l.phases != leaving
 	return nil

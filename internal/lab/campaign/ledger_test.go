@@ -92,6 +92,12 @@ func TestEveryMomentHasOneCause(t *testing.T) {
 	}
 }
 
+func TestASaveIsLostOnlyOnce(t *testing.T) {
+	l, err := story(firstStart + "13 launch; 14 restored 2; 15 step 3; 15 saving 3; 16 launch; 17 restored 2; 18 launch; 19 restored 2")
+	require.NoError(t, err)
+	require.Equal(t, 1, l.savesLost)
+}
+
 func TestARecordThatCannotBeTrueIsRefused(t *testing.T) {
 	for events, complaint := range map[string]string{
 		"13 step 3":                           "no allocation to measure",

@@ -16,13 +16,17 @@ func (r *Result) planCommand() string {
 	}
 	failures, packing := len(r.Recoveries), max(1, r.Packing)
 	changing := r.sum(Stopping, Starting, FirstLaunch, FirstSetUp, FirstRestore).Seconds
-	beyondDrain := max(0, each(r.Allocations, Stopping)-times(1/packing, site.Store))
+	// The schedule aims faults at saves, and the plan draws them at random. With this time, as many of its own hit one.
+	saveTime := times(min(0.9, float64(r.SavesLost)/float64(max(1, failures))), r.interval()).Round(time.Millisecond)
+	beyondDrain := max(0, each(r.Allocations, Stopping)-saveTime-times(1/packing, site.Store))
+	restoreRate := int64(float64(r.Bytes) / max(time.Millisecond, each(failures, Restoring)).Seconds())
 	words := []any{
 		"kedge plan --nodes", r.Nodes, "--rack-size", r.rackSize(), "--spares", r.Spares, "--agent-core free --cores", nodeCores,
 		"--state", fmt.Sprint(r.Bytes, "B"), "--compression", fmt.Sprintf("%.2f", packing),
 		"--network-rate", fmt.Sprint(r.linkRate(), "B/s"), "--store-rate", fmt.Sprint(r.storeRate(), "B/s"),
 		"--work", 100 * site.Allocation, "--interval", r.interval(), "--allocation-time", site.Allocation, "--queue", site.Queue,
 		"--pause", each(r.Checkpoints, Pauses), "--slowdown", each(r.Checkpoints, Slowdown),
+		"--save-time", saveTime, "--memory-rate", fmt.Sprint(restoreRate, "B/s"),
 		"--notice", each(failures, Noticing), "--relaunch", each(failures+r.Allocations, Relaunching, FirstLaunch),
 		"--set-up", site.SetUp, "--allocation-overhead", (each(r.Allocations, Starting) + beyondDrain).Round(time.Millisecond),
 		"--node-failure", times((r.HeldSeconds-changing)/float64(max(1, failures)), time.Second).Round(time.Millisecond),

@@ -36,7 +36,8 @@ type Result struct {
 	NodeHours   float64 `json:"node_hours"`
 	Allocations int     `json:"allocations"`
 	Checkpoints int     `json:"checkpoints"`
-	Packing     float64 `json:"packing"` // the state, over what the last allocation read from the store
+	SavesLost   int     `json:"checkpoints_lost"` // the last before a fault, as when it was not yet saved
+	Packing     float64 `json:"packing"`          // the state, over what the last allocation read from the store
 
 	Faults []Strike `json:"faults"`
 	Acts   []Act    `json:"person_needed"`
@@ -55,6 +56,7 @@ type Result struct {
 func (r *Result) add(l *ledger, freeCore bool) {
 	wall := l.held + l.lost[Queue] + l.lost[Person]
 	r.Steps, r.StepSeconds, r.Allocations, r.Checkpoints = len(l.kept), l.stepTime.Seconds(), l.allocations, l.saves
+	r.SavesLost = l.savesLost
 	r.WallSeconds, r.HeldSeconds, r.NodeHours = wall.Seconds(), l.held.Seconds(), l.nodeTime.Hours()
 	onWorkingNodes := func(d time.Duration) float64 { return 100 * d.Seconds() * float64(r.Nodes) / l.nodeTime.Seconds() }
 	r.Causes = map[Cause]Loss{}

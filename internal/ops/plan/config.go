@@ -31,6 +31,7 @@ type Config struct {
 	Pause, Slowdown time.Duration // of one checkpoint
 	Node            *Node         // if set, the slowdown is worked out from it instead
 	AgentCore       AgentCore
+	SaveTime        time.Duration // from a call until it is saved; 0 to work it out from the rates
 	Cores           int           // of a node, if there is no Node
 	Notice          time.Duration // from a fault until the next launch
 	Relaunch, SetUp time.Duration // from a launch until the ranks run; and from then until they restore
@@ -100,7 +101,9 @@ func (c Config) meanTimes() []time.Duration {
 }
 
 func (c Config) waits() []time.Duration {
-	return []time.Duration{c.Allocation, c.Queue, c.Overhead, c.Pause, c.Slowdown, c.Notice, c.Relaunch, c.SetUp, c.NodeWait, c.RestoreWait, c.Repair}
+	return []time.Duration{
+		c.Allocation, c.Queue, c.Overhead, c.Pause, c.Slowdown, c.SaveTime, c.Notice, c.Relaunch, c.SetUp, c.NodeWait, c.RestoreWait, c.Repair,
+	}
 }
 
 // job is one node's part, as far as its room goes.
@@ -133,6 +136,9 @@ func (c Config) moveTime(bytes float64) float64 {
 
 // saveTime is the seconds from a call until it is saved.
 func (c Config) saveTime() float64 {
+	if c.SaveTime > 0 {
+		return c.SaveTime.Seconds()
+	}
 	if c.mode() == sizing.ThroughStore {
 		return float64(c.State)/float64(c.MemoryRate) + c.drainTime()
 	}

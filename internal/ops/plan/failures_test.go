@@ -80,6 +80,13 @@ func TestEveryLaunchPaysForTheSetUp(t *testing.T) {
 	require.InEpsilon(t, 250, (secondsResuming(c, r)-without)/r.Failures, 0.05)
 }
 
+func TestAFailureAlsoUndoesTheWorkOfASaveUnderWay(t *testing.T) {
+	c := large()
+	c.SaveTime, c.Runs = 200*time.Second, 16
+	r := simulated(t, c)
+	require.InEpsilon(t, 150+200, r.Lost.Redone/(100-r.Lost.Total)*c.Work.Seconds()/r.Failures, 0.05)
+}
+
 func TestTheQueueCostsTimeAndNoNodes(t *testing.T) {
 	c := chained()
 	c.Spares = 9
