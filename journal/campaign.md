@@ -1,0 +1,99 @@
+# Measuring a whole campaign
+
+## The problem
+
+The number that matters is the runtime that a job loses over many allocations, with its faults. It had only been projected, and the
+projection left out spares, the queue, outages and the model's set-up. `kedge bench job` sees one checkpoint, and `kedge status` is
+Kedge's own account of itself. Nothing compared Kedge with another system over a campaign.
+
+## The design
+
+`kedge bench campaign` plays the machine, the scheduler and the person, and runs everything else for real.
+
+| Part | Choice | What else was considered |
+|---|---|---|
+| Nodes | Namespaces, with a stand-in for ssh | `kedge local` starts the agents itself, has no links, and serves no other system or release. Slurm counts its limits in minutes. |
+| A silent node | Its link goes down, its processes are killed, and its ssh hangs | Freezing it would let `kedge run` see a stopped child, which no site shows. |
+| The model | C and MPI, with a back end for each system | `kedge ocean` is built into one release, and cannot call SCR. Its state is the default data. |
+| The store | A FUSE directory with one rate for all | The S3 test store serves neither SCR nor 0.1.0. |
+| The end | A fixed number of allocations, and then a count of the steps that the store has | With fixed work, restart files would need half an hour. |
+| The clock | The driver dates lines that rank 0 writes to a pipe | |
+
+The ledger runs from the first restore to that of one extra allocation, so it covers whole allocations. The unbroken run then makes as many
+steps, and its digest must be the same. A test plants one wrong bit in a restore.
+
+**The scale.** Three allocations of 12 hours in nine minutes need a scale of 300. By estimate, noticing faults would then have cost twice what
+changing allocation does, where at Halyard all of resuming costs half of it. So allocations have 6 hours, and the scale is 150. We did not run 300.
+Even so, a quarter of 0.6.0's loss is delays that cannot be scaled, and the report gives their sum. **A change that only shortens those gains little at a site.**
+
+**Spares** must cover a rack, which is an eighth of this job and a sixty-fourth of Halyard's. They cost every system 12.3%, so the report also gives the loss without them.
+
+**The store** needs 6.7 intervals for the unpacked state, as at Halyard, and has the same rate for every system.
+
+**The other systems** get a loop that knows what the scheduler knows, and Daly's interval from their own measured pauses. SCR is also told the schedule:
+it flushes only at the end of an allocation, unless a fault will take its cache. If nodes run out, a launch on the survivors stands for its scavenge.
+
+**A person** is needed when the script fails, or when the job has been stuck or slow for two hours. The scheduler queues a job again by itself
+after status 75, after its time limit, and after the loss of its first node. Kedge's guard under Slurm, which would drain in that last case, is not exercised.
+
+## What went wrong on the way
+
+- **Open MPI surveyed all 32 cores on each node.** A launch took 2.7 s on a quiet machine, and 9 s with seven trials side by side. With a synthetic topology it takes 0.4 s, which is Halyard's 60 s.
+- **A step showed the machine's noise.** It was a sleep of 100 ms and then an exchange, which took 3 to 18 ms. Up to 22 s of a campaign moved between work and slowdown, and totals of one seed ranged from 47.7 to 61.6%,
+  together with the fault above. The exchange now travels during the sleep, and the slowest rank's time in the library is added. The price is that **the campaign sees no slowdown through cores or links**.
+  Seed 1 then lost 45.5% alone and 45.7% beside three other trials. So four may share a quiet machine of 32 cores.
+- SCR aborted after a spare had made one row larger than the others, which left a rank with no partner. A spare now counts to the row that it replaces.
+- 0.1.0 put every rank on the first node, since each host claimed 32 slots.
+- A drain that followed a launch which `kedge run` had ended was booked as set-up.
+- Every round was at first run until its last fault had struck. A job that stopped early for a slow drain then got allocations too short to compute in, and took 544 s. A round now ends with its window, so a slow system can meet fewer faults. The report counts them.
+
+## Results
+
+These are percentages of node-hours, with real ocean data. All results equalled the unbroken run's. Kedge and the files ran on a VM of 32 AMD EPYC cores that ran nothing else, four trials at a time. Its host was at times busy, which doubled the pauses.
+
+| Ordinary schedule | Lost | Checkpoints | Redone | Resuming | Allocations | Packed |
+|---|---|---|---|---|---|---|
+| 0.6.0, seeds 1, 2 and 3 | 45.7, 45.3, 46.0 | 1.4-1.5 | 2.4-2.5 | 5.5-6.5 | 22.4-23.6 | 1.56-1.59 |
+| 0.1.0, seed 1 | 38.8 | 0.6 | 1.9 | 5.0 | 18.5 | 1.91 |
+| This build, seeds 1 and 4 to 7 | 43.1-46.0 | 0.7-0.9 | 1.7-2.7 | 5.3-5.7 | 21.5-24.4 | 1.52-1.54 |
+| Restart files, seed 1 | 88.9 | 0.4 | 40.6 | 17.4 | 18.2 | 1 |
+
+On the hard schedule 0.6.0 lost 75.9%, and needed a person for the slow node and for the crashing one. On the diskless one it lost 73.5%, and met 14 of the 19 faults.
+
+**0.1.0 loses less than 0.6.0.** We saw these causes, and have mended none.
+
+1. A new allocation waits 9.5 s for the old lease, even after an orderly stop, where 0.1.0 waits 4.7 s. `kedge run` also exits 3 s late if a node is silent. Neither matters at a site.
+2. The last allocation read a 1.55th of the state from the store, where 0.1.0 read a 1.91th. Some bundles lay in the store almost unpacked, that were half the size in the next checkpoint. We did not find why.
+3. When the store is the bottleneck, the larger bundles are written two or three times at once, apparently by hedging. A drain of 6.7 s took 7.5 to 12 s on 64 nodes, and 12 to 23 s on 16.
+
+The last two would matter at a site.
+
+**SCR 3.1.0 ran only on a busy machine,** so its figures are too high by an unknown amount. At a load of 120 to 200 it lost 55.6% with partners and 54.5% with XOR; with XOR, 88.9% on the hard schedule and 71.8% on the diskless one.
+At a load of 55 to 110, with the earlier kind of step, partners lost 50.8 to 54.6% over three seeds, XOR 52.6%, and 0.6.0 beside them 45.1%. Fixed intervals of 5 and 20 minutes gave 51.4 and 50.0%, against 54.6% for Daly's in a busier minute, so the optimum is flat.
+SCR's pause of 0.5 to 0.8 s is ten times what its link needs. That is probably its many collectives, which are as unscaled as Kedge's lease.
+
+## The plan
+
+`kedge plan` now counts node-hours. It loses spares until they run out, and has outages, the set-up and the queue. To advise spares it draws the same failures for each number and leaves checkpoints out, since a whole simulation takes seconds, and its noise is larger than one spare.
+
+A trial prints the plan's command with its own rates, which are the site's, and the mean of each delay. So the check tests how the plan counts and combines them, and not the delays themselves.
+
+**The first check failed.** From seed 1, the plan gave 1.3% redone where seeds 2 and 3 had 2.4, and 4.7% resuming where they had 6.1 and 6.5. It took a save to last only as long as its bytes need, and a warm restore to be instant, and the schedule aims a third of its faults at saves.
+The plan got `--save-time`, which the trial sets so that as many faults hit a save. We then drew new seeds.
+
+| | Planned from seed 4 | Seed 5 | 6 | 7 |
+|---|---|---|---|---|
+| Lost | 45.4 | 43.5 | 45.5 | 43.1 |
+| Checkpoints | 0.87 | 0.85 | 0.84 | 0.82 |
+| Redone | 2.24 | **1.65** | 1.95 | 2.35 |
+| Resuming | 5.33 | 5.56 | 5.65 | 5.60 |
+| Allocations | 24.2 | 22.7 | 24.3 | 21.5 |
+
+The mean of each cause is within 13%. Work redone misses seed 5 by 36%, since it is the sum of only six faults. The other two schedules were not checked, and the plan has no bad nodes.
+
+## `kedge status` against the clock
+
+On seeds 4 to 7, its work was within 1% and its node-hours within 2%. It gave 40.3 to 42.5% lost, which is 2.3 to 2.5 points under the clock's figure without the free core. It cannot see the 3 s in which `kedge run` waits for a silent node's shell.
+
+By cause, work redone was 4 to 14% short. Checkpoints were 40 to 45% short, since the clock takes the slowest rank of each step. In two seeds, relaunches were within 4% and changes of allocation 11% short.
+In the other two, a fault came just before the stop. Kedge then books the last drain as a relaunch, which made those 47 and 61% too high.
