@@ -7,7 +7,9 @@
 # CONTROL=1 starts on other nodes.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 pair_up && pair_job 8000 durable 9000 durable >log || no_setup "$(cat log)"
-pair_down; cp -a "$S" backup
+pair_down
+[ -z "$FAST_CLOCK" ] || clock_was_fast
+cp -a "$S" backup
 pair_up && op reset --yes && TAG=1 pair_job 10 durable 20 durable >log || no_setup "$(cat log)"
 pair_down; rm -rf "$S"; mv backup "$S"
 op verify || no_setup "the backup is bad"

@@ -9,7 +9,9 @@
 start() { local n; for n in $2; do agent "$n" "r${n:1}" "$1" --restore-wait 60s "${@:3}"; done; }
 start A "a0 a1" --nodes 2; up 2
 play first "a0 a1" 10 durable || no_setup "the first run: $(cat "$T/first")"
-stop a0 a1; cp -a "$S" "$T/backup"
+stop a0 a1
+clock_was_fast # so that IDs can come again
+cp -a "$S" "$T/backup"
 start B "a0 a1" --nodes 2 --drain-rate 1KB/s; up 2
 play lost "a0 a1" 20 || no_setup "the second run: $(cat "$T/lost")"
 stop a0 a1; start B2 "a0 a1" --nodes 2 --drain-rate 1KB/s; up 2
@@ -21,6 +23,8 @@ stop a0 a1; rm -rf "$S"; mv "$T/backup" "$S"
 start C "b0 b1" --nodes 2; up 2
 play own "b0 b1" 30 31 32 durable || no_setup "the fourth run: $(cat "$T/own")"
 stop b0 b1
+[ "$(saved_id lost 20)" -lt "$(saved_id own 31)" ] && [ "$(saved_id own 32)" -lt "$(saved_id lost2 21)" ] ||
+  no_setup "the IDs of steps 31 and 32 are not between those of steps 20 and 21"
 start D "b0 b1" --nodes 4 --drain-rate 1KB/s; up 2; start D "a0 a1" --nodes 4 --drain-rate 1KB/s; up 4
 op list; play last "b0 b1"; cat "$T/last"; op list
 [ "$(restored last)" = 32 ] || exit 1

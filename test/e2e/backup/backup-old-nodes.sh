@@ -9,11 +9,15 @@
 leave() { mkdir "$1" "$1/0" "$1/1"; mv k/node0/store-* "$1/0"; mv k/node1/store-* "$1/1"; }
 enter() { mv "$1"/0/* k/node0; mv "$1"/1/* k/node1; }
 pair_up && pair_job 100 durable 200 durable >log || no_setup "$(cat log)"
-pair_down; cp -a "$S" backup
+pair_down
+clock_was_fast # so that IDs can come again
+cp -a "$S" backup
 pair_up && TAG=1 pair_job 210 220 230 240 250 durable >log || no_setup "$(cat log)"
+lost=$(id_of 250)
 pair_down; leave A
 rm -rf "$S"; mv backup "$S"
 pair_up && TAG=2 pair_job 5000 durable 9000 durable >log || no_setup "$(cat log)"
+[ "$(id_of 9000)" -lt "$lost" ] || no_setup "the old records do not have the higher IDs"
 tail -1 log; pair_down
 [ -n "$CONTROL" ] || { leave B; enter A; }
 pair_up || wrong "the agents do not start"

@@ -7,7 +7,9 @@
 # CONTROL=1 starts on other nodes.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 pair_up && pair_job 100 durable 200 durable >log || no_setup "$(cat log)"
-pair_down; cp -a "$S" backup
+pair_down
+[ -z "$FAST_CLOCK" ] || clock_was_fast
+cp -a "$S" backup
 for steps in "300 durable 400 durable" "500 durable 600 durable"; do
     pair_up && TAG=1 pair_job $steps >log || no_setup "$(cat log)"
     pair_down

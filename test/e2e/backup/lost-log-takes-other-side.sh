@@ -8,12 +8,15 @@ export KB=64
 start() { local n; for n in $2; do agent "$n" "r$n" "$1" --restore-wait 3s --keep-durable 1,100steps:3 "${@:3}"; done; }
 start A "a b" --nodes 2; up 2
 play first "a b" 10 durable || no_setup "$(cat "$T/first")"
-stop a b; cp -a "$S" "$T/backup"
+stop a b
+clock_was_fast # so that IDs can come again
+cp -a "$S" "$T/backup"
 start B "a b" --nodes 2; up 2
 play second "a b" 120 130 140 150 durable || no_setup "$(cat "$T/second")"
 stop a b; rm -r "$S"; mv "$T/backup" "$S"
 start C "c e" --nodes 2; up 2
 play third "c e" 115 durable || no_setup "$(cat "$T/third")"
+[ "$(saved_id second 150)" -gt "$(saved_id third 115)" ] || no_setup "step 150 does not have the higher ID"
 stop c e; start D "a b c e" --nodes 4; up 4
 await holds list "[c for c in j if c['step'] == 150 and c['pinned'] and c['state'] == 'durable']"
 stop a b c e

@@ -5,7 +5,9 @@
 build statistics.c
 export HOW=path
 job() { run --ranks 2 -- ../model "$@" || wrong "status $?"; has_rows "$1" stats.000{0,1}; hides_nothing; }
-job 5; cp -a "$S" ../backup; job 10; job 15
+job 5
+clock_was_fast # or any new epoch would be later than the output's
+cp -a "$S" ../backup; job 10; job 15
 control && right "each step is there once"
 rm -r "$S" ../disk; mv ../backup "$S"
 job 20 0

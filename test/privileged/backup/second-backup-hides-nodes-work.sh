@@ -12,7 +12,6 @@ start one; work first 10; cp -a "$S" monday
 start two; work second 20; cp -a "$S" tuesday
 put_back monday
 start three; choose 10; work third 500
-# `kedge recover` goes by the clock in minutes, so that must move on, or IDs could come again.
 if control; then put_back monday; else put_back tuesday; fi
 start four
 await holds list "any(c['step'] == 500 and c['state'] != 'lost' for c in j)"

@@ -1,0 +1,3 @@
+#!/bin/bash
+# As backup-rollback-ignored.sh, but a clock was once fast. So the nodes' records have higher IDs than the store gives once it is back.
+FAST_CLOCK=1 exec bash "$(dirname "$0")/backup-rollback-ignored.sh"
