@@ -15,16 +15,16 @@ func (w *world) noteBereft(d *pb.DurableEntry, key string) {
 	w.bereft[key] = !f.passed && !d.PassedOver && w.newer(f) == 0
 }
 
-// checkLastCopy holds an order to drop a copy of a kept checkpoint to what the store really has. Nodes with little memory may be left with one copy.
+// checkLastCopy holds an order to drop a copy of a kept checkpoint to what the store really has.
+// Nodes with little memory may be left with one copy, but not of a pin.
 func checkLastCopy(w *world, l *leader, n *node, bundle uint64) {
 	cat := l.group.cat
 	elsewhere := l.domains(func(up *pb.Up) bool { return up != l.heard[n] && holds(&pb.Bundle{Id: bundle}, false)(up) })
-	enough := int(w.settings.Copies)
-	if n.room > 0 {
-		enough = 1
-	}
 	for _, k := range cat.Checkpoints {
-		id := k.Record.Id
+		id, enough := k.Record.Id, int(w.settings.Copies)
+		if n.room > 0 && !cat.Pinned(id) {
+			enough = 1
+		}
 		position := slices.IndexFunc(bundlesOf(w, k), func(b *pb.Bundle) bool { return b.Id == bundle })
 		if position < 0 || !k.Durable() || id <= cat.Released || elsewhere >= enough {
 			continue
