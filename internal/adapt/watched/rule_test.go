@@ -36,6 +36,21 @@ func TestNoLaunchStartsFromATornSet(t *testing.T) {
 	}
 }
 
+// With a command as its check, no set is held back. So a flaw in the rule for a finished set has nothing to hide behind.
+func TestNoLaunchOfACheckedJobStartsFromATornSet(t *testing.T) {
+	resumed := 0
+	for seed := range uint64(seeds / 3) {
+		j := newTrial(t, seed)
+		if j.marks {
+			continue // --done holds nothing back either, so the test above has these
+		}
+		j.diesAtSave, j.patterns.Checker = true, sameSizes
+		require.Empty(t, j.run(), "seed %d, %+v", seed, j.habits)
+		resumed += j.resumed
+	}
+	require.Greater(t, resumed, seeds/3)
+}
+
 // In this trial, the job's first two finished sets are each met when the program has purged the same one of their files.
 func TestAHalfPurgedSetIsNoFirstCheckpoint(t *testing.T) { require.Empty(t, newTrial(t, 949).run()) }
 

@@ -26,7 +26,7 @@ M
 mkdir plain job
 (cd plain && KEDGE_RANK=1 KEDGE_RESTORED_STEP=0 KEDGE_LAUNCH=0 python3 ../model.py) || exit 2
 cd job
-timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" --ranks 2 --watch 'restart.{step}.{rank}' --start-from none --check 32 -- python3 ../model.py >../log 2>&1; rc=$?
+timeout -k 10 100 "$K" run --store "$T/store" --agent "--dir $T/disk" --ranks 2 --watch 'restart.{step}.{rank}' --start-from none --check "${CHECK:-32}" -- python3 ../model.py >../log 2>&1; rc=$?
 cat ../log
 [ $rc = 0 ] || exit 2
 grep -q 'resumed from' ../log || { echo "WRONG: no set was saved before the crash, though both ranks had gone on from four"; exit 1; }

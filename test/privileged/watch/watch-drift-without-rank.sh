@@ -21,8 +21,8 @@ for step in range(step + 1, 7):
 M
 rank='*'
 control && rank='{rank}'
-run --ranks 2 --watch "r.{step}.$rank" --start-from none --check 6 -- python3 ../model.py >../said 2>&1; status=$?; cat ../said
+run --ranks 2 --watch "r.{step}.$rank" --start-from none --check "${CHECK:-6}" -- python3 ../model.py >../said 2>&1; status=$?; cat ../said
 [ $status != 124 ] || no_setup "timed out"
 [ $status = 0 ] && [ "$(cat r.6.1)" = 106 ] && right "the result is that of an unbroken run"
-[ $status != 0 ] && [[ $(steps durable) != *3* ]] && right "refused, and the torn set was not saved"
+[ $status != 0 ] && [[ $(steps durable) != *[345]* ]] && right "refused, and no torn set was saved"
 wrong "status $status, and rank 1 ends with $(cat r.6.1), not 106"
