@@ -72,6 +72,20 @@ func TestAJobThatRemovedItsInputDoesNotStartFromNothing(t *testing.T) {
 	require.Contains(t, j.said(), "r.5, which it started from, is gone")
 }
 
+func TestAnInputThatHasLostAFileIsRefused(t *testing.T) {
+	s := newScripted(t)
+	const flags = "--watch DIR/r.{step}.* --max-failures 1 --start-from 6"
+	for _, name := range []string{"r.6.a", "r.6.b"} {
+		require.NoError(t, os.WriteFile(s.path(name), []byte("input\n"), 0o600))
+	}
+	s.run(flags, `exit 1`).wantExit(70)
+	require.NoError(t, os.Remove(s.path("r.6.b")))
+	j := s.run(flags, `: >launched`)
+	j.wantExit(70)
+	require.Contains(t, j.said(), "it began with the set 6 (2 files), and now finds the set 6 (1 file)")
+	require.NoFileExists(t, s.path("launched"))
+}
+
 func TestAnInputThatDiffersMustBeNamed(t *testing.T) {
 	s := newScripted(t)
 	const flags, show = "--watch DIR/r.{step} --max-failures 1", `echo "$KEDGE_RESTORED_SET" r.* >seen`
