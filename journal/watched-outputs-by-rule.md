@@ -41,6 +41,7 @@ With a file for each month, 0.6.0 saved nothing after step 3 of 21, since Januar
 The plan was "a file that no process holds open has no buffer". That alone would have lost rows which 0.6.0 kept. A rank that dies closes its file without flushing it.
 A program that gathers rows in a list has its file closed nearly always, and the model in `program_test.go` does just that.
 So a file must also have a successor: one of the same pattern and rank that begins where it ends, and that has a later record. Two probes' files overlap, so neither is ever finished.
+That guess was wrong for a file that is written in batches, so [the names must now be alike too](bugs/batched-output-called-finished.md).
 
 The successor's later record also shows that the program is past the point from which it would resume. So a packing that follows the marks is always done again, and it is right to put the file back.
 

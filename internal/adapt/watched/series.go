@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,6 +14,16 @@ import (
 // A pattern with a wildcard may name a series of files, such as one for each month. A finished file gets no later record.
 // It needs none if no process has it open, and a file that begins where it ends has one. The first alone
 // proves nothing, since a death closes files too, and a program may hold rows back while its file is closed.
+// One pattern may also name unrelated files, so those of a series must have names that differ only in a number or a date.
+
+var dateInName = regexp.MustCompile(`(?i)([0-9]+|jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|` +
+	`aug(ust)?|sep(tember)?|oct(ober)?|nov(ember)?|dec(ember)?)+`)
+
+// seriesID is what the files of one series have in common.
+type seriesID struct {
+	part
+	name string
+}
 
 // span has the keys of an output's first and last records, or is empty.
 type span struct {
@@ -82,11 +93,11 @@ func (known spans) unfinished(m matcher, sizes map[string]int64) []string {
 // series tells the finished files at one set.
 type series struct {
 	matcher matcher
-	open    map[fileID]bool // on any node. A file with no ID may be.
-	newest  map[part]string // the highest first key among the files that the program has gone on to
+	open    map[fileID]bool     // on any node. A file with no ID may be.
+	newest  map[seriesID]string // the highest first key among the files that the program has gone on to
 }
 
-func newSeries(m matcher) series { return series{m, map[fileID]bool{{}: true}, map[part]string{}} }
+func newSeries(m matcher) series { return series{m, map[fileID]bool{{}: true}, map[seriesID]string{}} }
 
 // searchOutputs has the outputs searched for a set. It first asks which are open, so that it sees all that the others will get.
 func searchOutputs(ctx context.Context, s *Session, key string) (reports []report, all series, err error) {
@@ -109,17 +120,17 @@ func searchOutputs(ctx context.Context, s *Session, key string) (reports []repor
 	return reports, all, err
 }
 
-func (all series) partOf(file located) part {
+func (all series) idOf(file located) seriesID {
 	i := all.matcher.outputOf(file.path)
 	n, _ := all.matcher.output[i].match(file.path)
-	return part{i, n.rank, file.node}
+	return seriesID{part{i, n.rank, file.node}, dateInName.ReplaceAllString(filepath.Base(file.path), "/")}
 }
 
 func (all series) goesOnTo(file located, rows span) {
-	all.newest[all.partOf(file)] = max(all.newest[all.partOf(file)], rows.First)
+	all.newest[all.idOf(file)] = max(all.newest[all.idOf(file)], rows.First)
 }
 
 func (all series) isFinished(file located, rows span) bool {
-	next := all.newest[all.partOf(file)]
+	next := all.newest[all.idOf(file)]
 	return rows.First != "" && rows.Last != "" && rows.First < next && rows.Last <= next && !all.open[rows.File]
 }
