@@ -63,12 +63,12 @@ class _Files:
     def __init__(self) -> None:
         self._known: dict[int, weakref.ref[io.IOBase]] = {}
         self._promotions = _promotions()
-        self.searched = False
         for printer in sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__:
             buffer = getattr(printer, "buffer", None)
             self._note([printer, buffer, getattr(buffer, "raw", None)])
         sys.addaudithook(self._hear)
         _COMPRESSOR.__new__ = staticmethod(self._new_compressor)  # type: ignore[assignment]
+        self._note(list(_files_among()))  # any older file may come to lead to an output, as by os.dup2
 
     def _hear(self, event: str, arguments: tuple[object, ...]) -> None:
         if event == "open" and len(arguments) == 3:
@@ -113,13 +113,10 @@ class _Files:
             gc.unfreeze()
 
     def search(self, fd: int) -> None:
-        """Finds the older files. The collector lists those of gc.freeze only once they are thawed."""
-        if not self.searched:
-            self._note(list(_files_among()))
+        """The collector lists the files of gc.freeze only once they are thawed."""
         if not self.of(fd) and gc.get_freeze_count():
             gc.unfreeze()
             self._note(list(_files_among()))
-        self.searched = True
 
     def of(self, fd: int) -> list[io.IOBase]:
         return [
