@@ -1,0 +1,9 @@
+# A header comes twice once Kedge has made NAME.kedge-bare
+
+Script: `test/e2e/outputs/bare-file-repeats-header.sh`. A model found it, as a tester.
+
+**How it shows.** A model notes whether its table exists, opens it from the start, and writes a header if it did not. Kedge sees the rewrite, makes `NAME.kedge-bare`, and says so. Each launch then finds no file, and adds a header, with status 0. It is the same with gfortran, C++ and Python. Release 0.6.0 was right with gfortran and Python, and was not tried with C++.
+
+**Cause.** Without [the seed](../seeding-a-launchs-file.md#what-it-gives-up), the program sees no earlier rows.
+
+**Why it is open.** To ask at every rewrite would stop each model that opens its file with `"w"` after its restore, and those are right today. To compare the new first line with the output's is the guess that the seed replaced, and fails for equal rows. Without Kedge, this model would lose its rows at each restart, so it should be rare.

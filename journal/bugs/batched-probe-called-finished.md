@@ -1,0 +1,7 @@
+# A numbered output that is written in batches passes for a finished month
+
+Script: `test/e2e/watch/batched-probe-called-finished.sh`. A model found it, as a tester.
+
+This is what remains of [another bug](batched-output-called-finished.md). The files are `probe.1.txt` and `probe.2.txt`, so their names make them a series. A resume loses the rows that the program held for the first, with status 0. Release 0.6.0 was right, since it took no file for finished.
+
+**Why it is open.** Until the next batch, the two files are exactly those of a model with a file for each month. It takes a set between the second file's first row and the first file's next batch, and a resume from that set. To fail when a finished file grows would also stop a right program with rare rows. A sound rule needs the user to say which patterns are series.

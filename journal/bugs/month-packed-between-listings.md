@@ -1,0 +1,9 @@
+# An output that comes and goes between two listings is never seen
+
+Script: `test/e2e/watch/month-packed-between-listings.sh`. A model found it, as a tester.
+
+**How it shows.** The watcher is stopped while the model begins a month, writes a set and packs the month. The set is saved without that file. After a kill, the model packs the month's last two rows over the whole, with status 0. Release 0.6.0 does the same.
+
+**Cause.** The watcher holds only the outputs that a listing has shown it.
+
+**Why it is open.** Afterwards, the directory looks like that of a model which wrote no row before the set. Events from inotify could show the name, and the set could then be refused. But every node would have to listen, and the job's script may run where no watcher does.

@@ -1,0 +1,9 @@
+# Plain gzip stops a watched job after its first lost node
+
+Script: `test/e2e/watch/plain-gzip-fails-after-lost-node.sh`. A model found it, as a tester.
+
+**How it shows.** A script packs each month with `gzip`, which works until a node is lost. From then on the name is a link, and gzip says "Too many levels of symbolic links". The job gives up after three launches, with status 70, and Kedge's advice is to roll back. No row is lost. Release 0.6.0 finished the job.
+
+**Cause.** This is [the price of hiding](../watched-outputs-by-rule.md#hiding-the-name). The manual and the changelog ask for `gzip -f`, but the failure comes only after a lost node, and no message names the flag.
+
+**Why it is open.** To hide at every launch would bring the failure forward to the first month after any resume, but no login node could then read any job's output by its name. Hiding in rehearsals alone would cost little, and was not tried.

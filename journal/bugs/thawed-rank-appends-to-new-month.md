@@ -1,0 +1,11 @@
+# A thawed rank appends to an output that the live launch has begun
+
+Script: `test/privileged/watch/thawed-rank-appends-to-new-month.sh`. A model found it, as a tester.
+
+**How it shows.** A node freezes just before a month's first row. The next launch begins that month, and the old rank wakes and adds the same row. It comes twice, with status 0. Release 0.6.0 does the same, since it had no count of records for a new file.
+
+**Cause.** Only the names that exist at the restore are hidden, and a repeated label is no fall.
+
+The first try froze the node one row later, and was right: the restore cut the new month to nothing, left it in place, and so hid it. Losing the count of records therefore cost less than [was feared](../watched-outputs-by-rule.md#hiding-the-name).
+
+**Why it is open.** The watcher could hide a new file at its next listing, but the old rank may have written to it, or made it, by then. Only a directory of the launch's own would close that gap, and the program names its files itself.
