@@ -29,7 +29,7 @@ The finds under `--watch` came from reading each rule, and asking which other pr
 
 `test/privileged/outputs/finished-output-changes-hands.sh` failed once at a load of about 160, and passed the next seven times. After its rollback, `rows.1` kept the abandoned steps 4, 5 and 7, with status 0.
 With 16 copies on four cores, it failed so in one of eight runs, and in one of eight on 0.6.0. Another run on 0.6.0 lost the row of step 7 before any rollback.
-The cause was not found. In that script, a rank names and drops an output straight after a restore on more ranks, while another rank holds its saved mark.
+In that script, a rank names and drops an output straight after a restore on more ranks, while another rank holds its saved mark. [The bug's account](bugs/slow-guardian-cuts-new-row.md) has the cause and the fix.
 
 ## What held
 

@@ -245,7 +245,10 @@ static int guard_finish(kedge_t *k, struct run_file *b, struct mark mark) {
   kdg_raise_stamp(b->aside, kdg_stamp_of(k)), kdg_raise_stamp(b->place, kdg_stamp_of(k));
   if (again.listed && !again.found) return free(b), KEDGE_OK;
   leave_mark_on_file(b, course, mark);
-  if (!is_disturbed(b, mark, again)) return free(b), KEDGE_OK;
+  if (!is_disturbed(b, mark, again)) {
+    int code = access(b->aside, F_OK) ? KEDGE_OK : kdg_post_guard(k, b); /* it is yet to be put back */
+    return free(b), code;
+  }
   kdg_run_file(b, b->run, file);
   int code = kdg_add_ward(k, b, mark);
   kdg_stamp_kept(file, course, mark);

@@ -32,6 +32,7 @@ static void admit_task(void *survey) {
   if ((s->code = find_run_file(s)) || (s->code = check_place(s->run_file, s->error))) return;
   struct run_file *b = s->run_file;
   bool contested = s->several && s->finished && !b->t.joined;
+  if (contested && (s->code = kdg_await_guards(b, s->stint.course, s->error))) return;
   if (contested && (s->code = kdg_latch_run_file(b, s->error))) return;
   bool joined = !(s->code = kdg_join_run_file(b, s->error));
   if (joined && s->finished && !b->t.live) b->stamp = s->stamp, s->code = kdg_resume_run_file(b, kdg_finished_mark(s->finished, b->name), s->stint, s->error);

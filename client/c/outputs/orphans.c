@@ -193,7 +193,9 @@ int kdg_join_wards(kedge_t *k) {
   FOR_ITEMS(item, &k->outputs->wards) {
     int code = join_ward(k, item->name, ward(item), why);
     if (code) return kdg_fail(k, code, "%s", why);
-    if (ward(item)->run_file) ward(item)->run_file->stamp = kdg_stamp_of(k);
+    if (!ward(item)->run_file) continue;
+    ward(item)->run_file->stamp = kdg_stamp_of(k);
+    if ((code = kdg_post_guard(k, ward(item)->run_file))) return code;
   }
   return KEDGE_OK;
 }
@@ -207,7 +209,7 @@ int kdg_add_ward(kedge_t *k, struct run_file *b, struct mark mark) {
   *ward(item) = (struct ward){.mark = mark, .run_file = b};
   b->rank = k->rank, b->stamp = kdg_stamp_of(k);
   int code = kdg_join_run_file(b, why);
-  return code ? kdg_fail(k, code, "%s", why) : KEDGE_OK;
+  return code ? kdg_fail(k, code, "%s", why) : kdg_post_guard(k, b);
 }
 
 /* A keeper that leaves renames the first entry to the second. If the owner has left, it falls to this rank to rename the file into place. */
@@ -286,4 +288,5 @@ void kdg_dismiss_wards(kedge_t *k) {
     free(ward(item)->run_file);
   }
   kdg_free_items(&k->outputs->wards);
+  kdg_lift_guards(k);
 }

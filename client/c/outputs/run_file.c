@@ -221,5 +221,8 @@ bool kdg_remove_run(const struct run_file *b, const char *run) {
   char path[RUN_FILE_PATH_BYTES];
   bool removed = kdg_disarm_run(b, run) && remove_run_directory(b, run);
   for (size_t i = 0; removed && i < sizeof endings / sizeof *endings; i++) removed = is_unlinked(kdg_run_entry(b, run, endings[i], path));
-  return removed && ((b->rank != NO_RANK && !strcmp(run, b->run)) || is_unlinked(kdg_run_entry(b, run, ".latch", path)));
+  bool own = b->rank != NO_RANK && !strcmp(run, b->run);
+  if (!removed || own) return removed;
+  kdg_remove_guards(b, run);
+  return is_unlinked(kdg_run_entry(b, run, ".latch", path));
 }

@@ -11,6 +11,7 @@
  *   .NAME.kedge/RUN.epoch    see stamp.c, which also makes RUN.turn
  *   .NAME.kedge/RUN.fed      see feed.c
  *   .NAME.kedge/RUN.latch    see latch.c
+ *   .NAME.kedge/RUN.guards   see guardians.c
  *   .NAME.kedge/RUN.live     see shield.c
  *   .NAME.kedge/RUN.spare    see spare.c; it is left as NAME.kedge-spare
  *   NAME.kedge-sums, -marks  see events.c
@@ -161,6 +162,10 @@ bool kdg_remove_run(const struct run_file *b, const char *run);
 bool kdg_look_surely(const char *path, bool *found, struct stat *info);
 /* As rename, to a name that another rank may be looking at in that way. */
 bool kdg_rename_surely(const char *from, const char *to);
+
+/* guardians.c */
+int kdg_await_guards(const struct run_file *b, uint64_t course, char *text);
+void kdg_remove_guards(const struct run_file *b, const char *run);
 
 /* latch.c */
 int kdg_latch_run_file(const struct run_file *b, char *text);

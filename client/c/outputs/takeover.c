@@ -21,6 +21,10 @@ static bool elect_keeper(struct run_file *b) {
   return true;
 }
 
+static bool is_made_before_staging(const char *ending) {
+  return !strcmp(ending, ".ranks") || !strcmp(ending, ".latch") || !strcmp(ending, ".guards");
+}
+
 /* A run with only a directory and ranks may be a later one, which has yet to reach the leader. Sets *fresh if the listing has our own link. */
 static bool list_staged_runs(struct run_file *b, bool *fresh) {
   DIR *home = opendir(b->home);
@@ -28,7 +32,7 @@ static bool list_staged_runs(struct run_file *b, bool *fresh) {
   for (const struct dirent *e; whole && (errno = 0, e = readdir(home));) {
     char run[RUN_DIGITS + 1];
     const char *ending = e->d_name + RUN_DIGITS;
-    if (strspn(e->d_name, "0123456789abcdef") != RUN_DIGITS || *ending != '.' || !strcmp(ending, ".ranks") || !strcmp(ending, ".latch")) continue;
+    if (strspn(e->d_name, "0123456789abcdef") != RUN_DIGITS || *ending != '.' || is_made_before_staging(ending)) continue;
     snprintf(run, sizeof run, "%.*s", RUN_DIGITS, e->d_name);
     if (strcmp(run, b->run)) whole = kdg_add(&b->t.earlier, run);
     else *fresh |= !strcmp(ending, ".link2");
