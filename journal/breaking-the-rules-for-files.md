@@ -9,7 +9,7 @@ Each script passes with its control, and was also run on 0.6.0.
 
 | Bug | Result | 0.6.0 | Now |
 |---|---|---|---|
-| [A month is packed after its last set](bugs/month-packed-after-its-last-set.md) | The month is destroyed. | The same | Open |
+| [A month is packed after its last set](bugs/month-packed-after-its-last-set.md) | The month is destroyed. | The same | Fixed, but for [a fixed name](bugs/fixed-name-packed-after-its-last-set.md) |
 | [A month comes and goes between listings](bugs/month-packed-between-listings.md) | Rows are destroyed. | The same | Open |
 | [A batched output passes for finished](bugs/batched-output-called-finished.md) | Rows are missing. | Right | Fixed |
 | [So does a numbered one](bugs/batched-probe-called-finished.md) | Rows are missing. | Right | Open |

@@ -85,6 +85,7 @@ func (h hiding) begin(ctx context.Context, w *watcher) (notes []string, err erro
 			err = hideIn(w, files, h.pass(i), here)
 			notes = append(notes, "keeps the outputs in "+files+" until this launch ends, out of the reach of a lost node's ranks; "+
 				"read them there, since their names are links that only the job's nodes can follow. "+
+				"A script that packs one must follow the link too, as gzip -f and tar -h do. "+
 				"If all of Kedge is killed, run the job again to get the names back, or else: mv "+filepath.Join(files, "*")+" "+dir)
 		}
 	}

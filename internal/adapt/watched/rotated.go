@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,7 @@ import (
 
 // A program may rename or pack an output, as at a month's end, before the set that counts its rows has been saved.
 // So the watcher holds each output open, and makes a spare of one that leaves its name with records from both sides of a set.
+// It does the same for a file of a series that ends at a set, since the program may pack that file only as it begins the next.
 
 // rotations has the outputs in one node's care.
 type rotations struct {
@@ -54,7 +56,9 @@ func (r *rotations) look() (err error) {
 func (r *rotations) cover(key string) (against string, err error) {
 	if err := cmp.Or(r.node.hiding.checkAdmitted(), r.look()); err != nil {
 		return "", err
-	} else if unkept := r.node.spares.cover(key, r.node.marks); unkept != nil {
+	}
+	r.countEnded(key)
+	if unkept := r.node.spares.cover(key, r.node.marks); unkept != nil {
 		against = unkept.Error() // there may be room for a later set
 	}
 	return against, nil
@@ -65,7 +69,7 @@ func (r *rotations) keep(output string, f *os.File) {
 	m, keys := r.node.matcher, slices.Sorted(maps.Keys(r.node.lister.sets))
 	c := &spare{lengths: map[string]int64{}}
 	var bytes, records int64
-	_, unread := fileOf(m, output).scan(f, 0, func(row rowStart) bool {
+	end, unread := fileOf(m, output).scan(f, 0, func(row rowStart) bool {
 		for ; len(keys) > 0 && keys[0] < row.key; keys = keys[1:] {
 			if records > 0 {
 				c.lengths[keys[0]], c.until, bytes = row.offset, keys[0], row.offset
@@ -78,8 +82,57 @@ func (r *rotations) keep(output string, f *os.File) {
 		c.lengths[keys[i]], c.until, bytes = math.MaxInt64, keys[i], math.MaxInt64
 	}
 	opened := fmt.Sprint("/proc/self/fd/", f.Fd())
+	if unread == nil && records > 0 && isNumbered(fileOf(m, output)) {
+		if c.endsAt = r.setsOutlived(opened, keys); len(c.endsAt) > 0 {
+			c.until, bytes = slices.Max(c.endsAt), end
+		}
+	}
+	c.wanted = bytes
 	counted, _, _ := markOf(opened, bytes)
 	if isBack := counted.Bytes == bytes && counted.describes(output); bytes > 0 && !isBack && r.node.spares.add(output, c) == nil {
 		_ = c.fill(opened, counted)
+	}
+}
+
+func isNumbered(file outputFile) bool {
+	return file.isSeries() && dateInName.MatchString(filepath.Base(file.path))
+}
+
+// setsOutlived returns those of the sorted keys whose sets were begun while a file still had its name.
+// Where that is not known, the first counts, since a month too many can be deleted, and one too few may be packed over.
+func (r *rotations) setsOutlived(opened string, keys []string) (outlived []string) {
+	var stat unix.Stat_t
+	unseen := unix.Stat(opened, &stat)
+	target, _ := os.Readlink(opened)
+	isUndated := unseen != nil || unhidden(target) != target // only the link to a hidden file has left
+	for i, key := range keys {
+		beganNs, leftNs := int64(math.MaxInt64), stat.Ctim.Nano()
+		for _, path := range r.node.lister.sets[key].paths {
+			beganNs = min(beganNs, stampOf(path).ModifiedNs)
+		}
+		if isUnknown := isUndated || beganNs == leftNs; beganNs < leftNs || i == 0 && isUnknown {
+			outlived = append(outlived, key)
+		}
+	}
+	return outlived
+}
+
+// countEnded has a set count each file that ended at it, if the program has since gone on to another name of that series.
+// A name that is used again is left out: its program might not move it a second time, and would add the next month to it.
+func (r *rotations) countEnded(key string) {
+	w, all := r.node, newSeries(r.node.matcher)
+	hasLeft := func(c *spare) bool { return c.lengths != nil }
+	for path := range w.marks {
+		if !slices.ContainsFunc(w.spares.of[path], hasLeft) {
+			all.goesOnTo(located{path: path}, w.spans[path])
+		}
+	}
+	for output, copies := range w.spares.of {
+		_, isUsedAgain := w.marks[output]
+		for _, c := range copies {
+			if !isUsedAgain && slices.Contains(c.endsAt, key) && all.newest[all.idOf(located{path: output})] > key {
+				c.lengths[key] = c.wanted
+			}
+		}
 	}
 }

@@ -39,6 +39,8 @@ type spare struct {
 	holds   mark
 	until   string           // the key of the newest set that counts it
 	lengths map[string]int64 // if it was made as its output left its name: at each set that it spans, by key
+	endsAt  []string         // and the sets that came between its last record and that moment
+	wanted  int64            // and the bytes that it should hold
 	lasting bool             // it may be the only copy of its rows, so it is put aside and not deleted
 }
 
