@@ -1,6 +1,7 @@
 # A month that is packed after its last set is not brought back
 
 Script: `test/e2e/watch/month-packed-after-its-last-set.sh`. A model found it, as a tester.
+`test/e2e/watch/hidden-month-packed-after-its-set.sh` does the same after the loss of a node.
 
 **How it shows.** The set of step 4 ends a month, and the model packs that month as step 5 begins. It is killed at step 6. The resumed model opens the month's file to append, which makes an empty one, and packs that over the archive. All its rows are then in no file, and the status is 0. It takes one kill in the interval after a month's end, and 0.6.0 does the same.
 
