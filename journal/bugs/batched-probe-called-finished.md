@@ -5,3 +5,5 @@ Script: `test/e2e/watch/batched-probe-called-finished.sh`. A model found it, as 
 This is what remains of [another bug](batched-output-called-finished.md). The files are `probe.1.txt` and `probe.2.txt`, so their names make them a series. A resume loses the rows that the program held for the first, with status 0. Release 0.6.0 was right, since it took no file for finished.
 
 **Why it is open.** Until the next batch, the two files are exactly those of a model with a file for each month. It takes a set between the second file's first row and the first file's next batch, and a resume from that set. To fail when a finished file grows would also stop a right program with rare rows. A sound rule needs the user to say which patterns are series.
+
+**An attempt that was not kept.** A flag, `--output-series`, gave that word, and without it a set waited for a later record as in 0.6.0. The script then passed. But a model with a file for each month again saved nothing after its first month unless its user knew of the flag, and such models are far more common than numbered probes that are written in batches. A refusal at the launch of every numbered pattern that says neither way was not tried.
