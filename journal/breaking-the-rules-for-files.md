@@ -19,7 +19,7 @@ Each script passes with its control, and was also run on 0.6.0.
 | [A bare file gets its header again](bugs/bare-file-repeats-header.md) | A row comes twice. | Right | Open |
 | [Equal rows outgrow the seed](bugs/equal-rows-outgrow-seed.md) | Rows are missing. | Right | Open |
 | [An older Python file is not flushed](bugs/older-python-file-loses-rows.md) | Rows are missing. | Right | Fixed |
-| [Nor is a buffer over the program's own stream](bugs/python-tee-loses-rows.md) | Rows are missing. | Right | Open |
+| [Nor is a buffer over the program's own stream](bugs/python-tee-loses-rows.md) | Rows are missing. | Right | Fixed |
 
 The first matters most, since it needs only an ordinary model and one kill. The rules' authors had named five of the others as limits, with no script.
 

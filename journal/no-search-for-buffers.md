@@ -29,6 +29,7 @@ Kedge notes each file object as it is made, when it is among the collector's you
 |---|---|
 | One that is opened, by name or on a descriptor | The audit event `open` comes while the `FileIO` is being made. |
 | A buffer or text file over a known one | It asks the file below whether it is writable, and Kedge has put its own method there. |
+| One over [the program's own stream](bugs/python-tee-loses-rows.md) | It asks that stream, and Kedge has wrapped the method in its class. |
 | A compressor | It asks nothing, so Kedge replaces `__new__` of the base class of all four. Release 0.6.0 saw it by a count of references. |
 | One that is older than the client | One search, as soon as the job has an output. A search at the load, and only if an output was open then, [missed some](bugs/older-python-file-loses-rows.md). |
 

@@ -10,6 +10,7 @@ import contextlib
 import functools
 import gc
 import gzip
+import inspect
 import io
 import itertools
 import operator
@@ -25,6 +26,8 @@ from ._handle import Handle
 _FILES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _ANY_FILE = io.IOBase.__mro__[1]  # which is no abstract class, and so is quick to test for
 _COMPRESSOR = gzip.GzipFile.__mro__[1]  # the base of the files of bz2, lzma and zstd too, whose module is private
+# Their streams ask themselves whether they are writable at each write, or make a file when asked for its descriptor.
+_LEFT_ALONE = {"bz2", "compression", "gzip", "kedge", "lzma", "socket", "tempfile"}
 # What the core is told of a file's length.
 _UNDECLARED_FILE, _COMPRESSED_FILE, _ANY_LENGTH, _NEVER_WRITTEN = -3, -2, 0, 2**63 - 1
 # Only a program that has turned the collector off has so many young objects.
@@ -37,6 +40,11 @@ def _descriptor(file: io.IOBase) -> int:
     with contextlib.suppress(Exception):  # it is closed, is still being made, or lies over no file
         return file.fileno()
     return -1
+
+
+def _is_lowest_layer(file: io.IOBase) -> bool:
+    """Its flush reaches no other of Python's files, though it may write to one through a program's own stream."""
+    return not isinstance(getattr(file, "buffer", getattr(file, "raw", None)), _FILES)
 
 
 def _files_among(*generation: int, newest: int = 0) -> Iterator[io.IOBase]:
@@ -68,6 +76,8 @@ class _Files:
             self._note([printer, buffer, getattr(buffer, "raw", None)])
         sys.addaudithook(self._hear)
         _COMPRESSOR.__new__ = staticmethod(self._new_compressor)  # type: ignore[assignment]
+        io.IOBase.__init_subclass__ = classmethod(self._new_class)  # type: ignore[assignment]
+        self._follow_class(io.IOBase)
         self._note(list(_files_among()))  # any older file may come to lead to an output, as by os.dup2
 
     def _hear(self, event: str, arguments: tuple[object, ...]) -> None:
@@ -81,6 +91,24 @@ class _Files:
         file = io.BufferedIOBase.__new__(kind)
         self._note([file])
         return file
+
+    def _new_class(self, kind: type[io.IOBase], /, **keywords: object) -> None:
+        super(io.IOBase, kind).__init_subclass__(**keywords)
+        self._follow_class(kind)
+
+    def _follow_class(self, kind: type[io.IOBase]) -> None:
+        """A buffer over a program's own stream asks only that."""
+        method = inspect.getattr_static(kind, "writable", None)
+        if inspect.isfunction(method) and str(method.__module__).partition(".")[0] not in _LEFT_ALONE:
+
+            def writable(stream: io.IOBase) -> Any:
+                if (fd := _descriptor(stream)) >= 0 and self.of(fd):
+                    self._note_newest()
+                return method(stream)
+
+            type.__setattr__(kind, "writable", writable)
+        for subclass in type.__subclasses__(kind):
+            self._follow_class(subclass)
 
     def _writable(self, reference: weakref.ref[io.IOBase]) -> bool:
         self._note_newest()
@@ -142,7 +170,8 @@ def flush_outputs(handle: Handle, *, loading: bool) -> None:
             files = follow_files().of(fd)
             if any(isinstance(file, _COMPRESSOR) for file in files):
                 return _COMPRESSED_FILE
-            for file in files:
+            rounds = max(1, sum(map(_is_lowest_layer, files)))  # a flush may fill a file that has had its turn
+            for file in files * rounds:
                 file.flush()
         except OSError:
             return _NEVER_WRITTEN

@@ -20,6 +20,32 @@ class Table(io.TextIOWrapper):
     pass
 
 
+class Tee(io.RawIOBase):
+    def __init__(self, file):
+        self.file = file
+
+    def writable(self):
+        return True
+
+    def fileno(self):
+        return self.file.fileno()
+
+    def write(self, data):
+        return self.file.write(data)
+
+    def close(self):
+        self.file.close()
+        super().close()
+
+
+def over_a_later_class(path, _):
+    class Later(Tee):
+        def writable(self):
+            return True
+
+    return io.TextIOWrapper(Later(open(path, "ab")))
+
+
 def over_a_binary_file(path, k):
     binary = open(path, "ab")  # noqa: SIM115
     k.save(0, {}, required=True)
@@ -49,6 +75,9 @@ WAYS = {
     "logging": lambda path, _: logging.FileHandler(path)._open(),
     "later text": over_a_binary_file,
     "later buffer": over_a_raw_file,
+    "own stream": lambda path, _: io.TextIOWrapper(io.BufferedWriter(Tee(io.FileIO(path, "a")))),
+    "two own streams": lambda path, _: io.TextIOWrapper(Tee(io.BufferedWriter(Tee(open(path, "ab"))))),  # noqa: SIM115
+    "later class": over_a_later_class,
     "second file": beside_another_file,
 }
 
@@ -121,3 +150,9 @@ def test_opening_a_file_leaves_another_threads_tuple_alone(k, tmp_path):
             assert tuples.result()
     finally:
         sys.setswitchinterval(interval)
+
+
+def test_a_stream_over_no_known_file_costs_no_look(k, tmp_path, monkeypatch):
+    k.output_path(tmp_path / "rows")
+    monkeypatch.delattr(gc, "get_objects")
+    assert Tee(io.BytesIO()).writable()
