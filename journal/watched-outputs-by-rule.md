@@ -98,17 +98,17 @@ The fault suite's scenarios `watch` and `watch-prunes` had no violation in 48 fa
 
 ## Costs
 
-`test/measure/watched-outputs.sh` has ten outputs on one ext4, to which each set adds 32 MiB. These are three alternating runs of each version, on a machine with a load of 73 to 90 on 32 cores, so only large differences mean anything.
+`test/measure/watched-outputs.sh` has ten outputs on one ext4, to which each set adds 32 MiB. These are three alternating runs of each version, on a machine of 32 cores that ran nothing else.
 
 | | 0.6.0 | Now |
 |---|---|---|
-| The first launch | 0.32, 0.17, 0.24 s | 0.16, 0.24, 0.19 s |
-| A later save, until it is listed (two in each run) | 0.20, 0.21, 0.18, 0.18, 0.29, 0.33 s | 0.22, 0.29, 0.42, 0.33, 0.27, 0.33 s |
-| The relaunch after a crash, with 96 MiB of rows | 0.88, 0.81, 0.87 s | 0.84, 1.00, 1.03 s |
-| The same after a lost node | 1.03, 0.93, 0.97 s | 1.07, 1.14, 0.94 s |
-| An open to append, after that | 11.0, 7.9, 10.0 µs | 10.1, 12.5, 10.2 µs |
+| The first launch | 0.13, 0.10, 0.12 s | 0.13, 0.13, 0.13 s |
+| A later save, until it is listed (two in each run) | 0.21, 0.18, 0.19, 0.08, 0.18, 0.18 s | 0.22, 0.21, 0.19, 0.22, 0.22, 0.20 s |
+| The relaunch after a crash, with 96 MiB of rows | 0.75, 0.73, 0.75 s | 0.76, 0.76, 0.76 s |
+| The same after a lost node | 0.76, 0.72, 0.82 s | 0.78, 0.82, 0.72 s |
+| An open to append, after that | 13.9, 8.7, 9.0 µs | 10.5, 10.8, 10.2 µs |
 
-A save pays one more copy and sync of its new rows, here about 0.08 s, during which the program runs on. A restore copies all saved rows once, as before, and a first launch now copies those that it finds.
+A save pays one more copy and sync of its new rows, here about 0.03 s, during which the program runs on. A restore copies all saved rows once, as before, and a first launch now copies those that it finds.
 Hiding adds three changes of names for each unfinished output. None of this was timed on a parallel file system.
 
 The package has 7,448 lines without its tests, and had 6,992. These five rules add about 670, where the plan expected them to add none, so the aim of a smaller package was missed.
