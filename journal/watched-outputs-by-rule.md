@@ -111,4 +111,4 @@ The fault suite's scenarios `watch` and `watch-prunes` had no violation in 48 fa
 A save pays one more copy and sync of its new rows, here about 0.03 s, during which the program runs on. A restore copies all saved rows once, as before, and a first launch now copies those that it finds.
 Hiding adds three changes of names for each unfinished output. None of this was timed on a parallel file system.
 
-The package has 7,448 lines without its tests, and had 6,992. These five rules add about 670, where the plan expected them to add none, so the aim of a smaller package was missed.
+The package has 7,515 lines without its tests, and had 6,992. These five rules and the fixes that followed add more than they delete, so the aim of a smaller package was missed.

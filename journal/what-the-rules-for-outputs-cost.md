@@ -31,3 +31,6 @@ The search that the first save made is now made once, at the load, and only for 
 
 ## Not timed
 A relaunch for a misleading seed or a rewritten file costs one more start and restore. [The question after a move](bugs/carried-store-keeps-abandoned-rows.md) costs a restore one look at each doubtful file. No run was made on a network file system, or with many ranks.
+
+## The size of the code
+`client/c/outputs` has 5,669 lines, and had 5,619. The rules alone made it smaller. The fixes that followed, such as [the wait for a guardian](bugs/slow-guardian-cuts-new-row.md), took that back, so the aim of less code was missed.
