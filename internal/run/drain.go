@@ -89,7 +89,7 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 	if facts.Tells(status) && status.Job == "" {
 		return nil, nil
 	}
-	if last := facts.Newest(status); last != nil && last.State != "durable" {
+	if last := facts.Newest(status); last != nil && last.State != pb.StateDurable {
 		r.emit(Event{Kind: "drain", Text: fmt.Sprintf("draining checkpoint %d (step %d, %s)", last.Id, last.Step, units.Size(last.Bytes))})
 	}
 	if pinned := facts.UndrainedPins(status); len(pinned) > 0 {
@@ -170,7 +170,7 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo
 	case len(stranded) > 0 && errcode.CodeOf(err) != errcode.Lost: // which names them itself
 		err = fmt.Errorf("the store lacks the pins of %s; run again on the same nodes before their disks are wiped: %w", facts.Describe(stranded...), err)
 	}
-	if durable == nil && facts.Newest(r.last).GetState() != "durable" {
+	if durable == nil && facts.Newest(r.last).GetState() != pb.StateDurable {
 		err = fmt.Errorf("the newest checkpoint is not durable, so other nodes would resume from an older one: %w", err)
 	}
 	return durable, err

@@ -13,6 +13,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/pbs"
@@ -160,7 +161,7 @@ func (c *Config) storeIsWhole(ctx context.Context) (whole bool, err error) {
 		}
 		last, pins := true, true
 		for _, k := range all {
-			durable := k.Info.State == "durable"
+			durable := k.Info.State == pb.StateDurable
 			if pins = pins && (durable || !k.Info.Pinned); !k.Info.PassedOver {
 				last = durable
 			}

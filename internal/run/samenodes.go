@@ -27,7 +27,7 @@ func (r *runner) leaveOnDisks(ctx context.Context, s supervisor.Supervisor, resu
 		newest, owed := facts.Newest(status), len(facts.UndrainedPins(status))+facts.CountOwed(status)
 		switch {
 		case status == nil || status.Waiting != "" || status.Gathering:
-		case newest.GetState() != "saved" || facts.HasLostPin(status):
+		case newest.GetState() != pb.StateSaved || facts.HasLostPin(status):
 			return false
 		case owed > 0 && !told:
 			told = true

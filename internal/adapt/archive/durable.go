@@ -57,7 +57,7 @@ func OpenDurable(ctx context.Context, location string, id uint64, say func(strin
 		c.Close()
 	}
 	switch newest := meant[len(meant)-1]; {
-	case newest.State == "lost":
+	case newest.State == pb.StateLost:
 		return nil, errLost(newest, meant)
 	case id == 0:
 		say("the newest checkpoint is not in the store yet; draining it")
@@ -116,7 +116,7 @@ func undecided(status *pb.Status) error {
 
 func errLost(lost *pb.CheckpointInfo, all []*pb.CheckpointInfo) error {
 	for _, k := range slices.Backward(all) {
-		if k.State != "lost" {
+		if k.State != pb.StateLost {
 			return errcode.New(errcode.Lost, "the newest checkpoint, %d, is lost; name an older one, such as %d", lost.Id, k.Id)
 		}
 	}
@@ -130,10 +130,10 @@ func awaitDurable(ctx context.Context, leader *operator.Client, id uint64) error
 		if err != nil {
 			return err
 		}
-		i := slices.IndexFunc(answer.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == id && k.State != "lost" })
+		i := slices.IndexFunc(answer.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == id && k.State != pb.StateLost })
 		if i < 0 {
 			return errcode.New(errcode.Lost, "checkpoint %d was lost or unpinned before it was durable; `kedge list` shows the others", id)
-		} else if answer.Checkpoints[i].State == "durable" {
+		} else if answer.Checkpoints[i].State == pb.StateDurable {
 			return nil
 		}
 		time.Sleep(listEvery)

@@ -9,11 +9,16 @@ import (
 // Whole reports whether every bundle of a checkpoint can be read now.
 type Whole func(*pb.Checkpoint) bool
 
+// Candidate reports whether a restore that takes nothing older than floor may use k.
+func Candidate(k *pb.Checkpoint, floor uint64) bool {
+	return k.Saved() && !k.Lost() && !k.PassedOver && k.Record.Id >= floor
+}
+
 // Candidates returns what a restore may use, newest first.
 func (c Catalog) Candidates() []*pb.Checkpoint {
 	var found []*pb.Checkpoint
 	for _, k := range slices.Backward(c.Checkpoints) {
-		if k.Saved() && !k.Lost() && !k.PassedOver && k.Record.Id >= c.Next.Floor {
+		if Candidate(k, c.Next.Floor) {
 			found = append(found, k)
 		}
 	}

@@ -12,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
 )
 
 // A file in testdata is a story. Each line is a comment (#), a command, or what the command before must print (>).
@@ -30,6 +32,7 @@ import (
 //	await KIND                 lets time go by until there is such an event
 //	for FIRST LAST A; B...     repeats commands, with a count in place of $
 //	list                       prints the checkpoints
+//	choices                    prints the step that the status, the plan and the launcher each say a restore would take
 //	events KIND                prints the steps of such events
 //	holders STEP               prints the nodes that have a checkpoint
 func TestStories(t *testing.T) {
@@ -105,6 +108,12 @@ func (r *teller) do(words []string) (printed []string) {
 		for _, k := range s.c.reporter.List() {
 			printed = append(printed, fmt.Sprint(k.Step, " ", k.State, map[bool]string{true: " pinned"}[k.Pinned]))
 		}
+	case "choices":
+		status := s.c.reporter.Status(true)
+		plan, err := s.c.restores.Plan(nil)
+		require.NoError(s, err, r.where)
+		shown := cmp.Or(health.Summarize(status).Saved, &health.Point{})
+		return []string{fmt.Sprintf("status %d, plan %d, launcher %d of %d", shown.Step, plan.Step, facts.Choice(status).GetStep(), facts.Newest(status).GetStep())}
 	case "events":
 		var steps []string
 		for _, e := range s.events(args[0]) {

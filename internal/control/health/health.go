@@ -84,12 +84,12 @@ func Summarize(s *pb.Status) *Summary {
 	m := &Summary{Level: OK, Problems: []string{}, Running: s.Run.GetConnected() > 0 && !s.Run.GetEnded()}
 	usable := candidates(s)
 	saved := first(usable, func(*pb.CheckpointInfo) bool { return true })
-	durable := first(usable, func(k *pb.CheckpointInfo) bool { return k.State == "durable" })
-	redundant := first(usable, func(k *pb.CheckpointInfo) bool { return k.State == "durable" || k.BundlesShort == 0 })
+	durable := first(usable, func(k *pb.CheckpointInfo) bool { return k.State == pb.StateDurable })
+	redundant := first(usable, func(k *pb.CheckpointInfo) bool { return k.State == pb.StateDurable || k.BundlesShort == 0 })
 	m.Saved, m.Durable = point(s, saved), point(s, durable)
 	m.Domain, m.All = m.risk(s, saved, redundant), m.risk(s, saved, durable)
 	for _, k := range s.Checkpoints {
-		if k.State == "lost" {
+		if k.State == pb.StateLost {
 			m.Lost++
 		} else if !k.PassedOver {
 			m.BundlesShort += k.BundlesShort
@@ -109,7 +109,7 @@ func Summarize(s *pb.Status) *Summary {
 func candidates(s *pb.Status) []*pb.CheckpointInfo {
 	var found []*pb.CheckpointInfo
 	for _, k := range slices.Backward(s.Checkpoints) {
-		if k.State != "lost" && !k.PassedOver && k.BundlesUnreachable == 0 && k.Id >= s.Floor {
+		if k.Candidate && k.Whole {
 			found = append(found, k)
 		}
 	}
@@ -164,7 +164,7 @@ func (m *Summary) risk(s *pb.Status, newest, k *pb.CheckpointInfo) Risk {
 
 // anyNewerOutOfReach reports whether a restore would take a newer checkpoint than k if its nodes came back.
 func anyNewerOutOfReach(s *pb.Status, k *pb.CheckpointInfo) bool {
-	return slices.ContainsFunc(s.Checkpoints, func(o *pb.CheckpointInfo) bool { return o.Id > k.Id && o.State == "saved" && !o.PassedOver })
+	return slices.ContainsFunc(s.Checkpoints, func(o *pb.CheckpointInfo) bool { return o.Id > k.Id && o.Candidate && o.State == pb.StateSaved })
 }
 
 // addDrain gives no estimate for a drain that does not move.

@@ -51,7 +51,7 @@ func TestWhatADeadRackWouldCost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := healthtest.Healthy(8, 4)
 			c.change(s)
-			m := health.Summarize(s)
+			m := health.Summarize(healthtest.Marked(s))
 			require.Equal(t, c.cost, m.Domain.Text)
 			require.Equal(t, c.level, m.Level, m.Problems)
 			require.Equal(t, c.level == health.OK, len(m.Problems) == 0)

@@ -45,14 +45,14 @@ func Outcomes(s *pb.Status) func(*pb.Event) string {
 	kept, whole := map[uint64]*pb.CheckpointInfo{}, s.Waiting == "" && !s.Gathering
 	for _, k := range s.Checkpoints {
 		kept[k.Id] = k
-		whole = whole && k.State != "lost" && k.BundlesShort+k.BundlesUnreachable == 0
+		whole = whole && k.State != pb.StateLost && k.BundlesShort+k.BundlesUnreachable == 0
 	}
 	return func(e *pb.Event) string {
 		switch k := kept[e.Id]; {
 		case e.Kind != "damage" && e.Kind != "lost":
 		case e.Id == 0 && e.Kind == "damage" && whole: // a node's copy, which may have been of several checkpoints
 			return "all kept checkpoints are whole again"
-		case k.GetState() == "durable":
+		case k.GetState() == pb.StateDurable:
 			return "mended"
 		}
 		return ""

@@ -108,7 +108,7 @@ func ownIntervalMs(events []*pb.Event) int64 {
 
 // drainStillMs is how long the store has got nothing while it had something to get.
 func drainStillMs(s *pb.Status, saved *pb.CheckpointInfo) int64 {
-	if s.Drain.GetId() != 0 || saved.GetState() != "saved" {
+	if s.Drain.GetId() != 0 || saved.GetState() != pb.StateSaved {
 		return s.Drain.GetStillMs()
 	}
 	since := s.NowUnixMs
@@ -126,7 +126,7 @@ func drainStillMs(s *pb.Status, saved *pb.CheckpointInfo) int64 {
 func (m *Summary) judgeRoom(s *pb.Status, saved *pb.CheckpointInfo) {
 	need := saved.GetBytes()
 	for _, k := range s.Checkpoints {
-		if k.State == "durable" && k.StoredBytes > 0 {
+		if k.State == pb.StateDurable && k.StoredBytes > 0 {
 			need = k.StoredBytes
 		}
 	}
@@ -157,9 +157,9 @@ func (m *Summary) judgePins(s *pb.Status) {
 	for _, k := range s.Checkpoints {
 		switch {
 		case !k.Pinned:
-		case k.State == "lost" || k.BundlesUnreachable > 0:
+		case k.State == pb.StateLost || k.BundlesUnreachable > 0:
 			gone = append(gone, k.Id)
-		case k.State != "durable":
+		case k.State != pb.StateDurable:
 			if m.PinsNotDurable++; k.BundlesShort > 0 {
 				short = append(short, k.Id)
 			}
@@ -179,7 +179,7 @@ func (m *Summary) judgePins(s *pb.Status) {
 func (m *Summary) judgeLosses(s *pb.Status) {
 	var lost []uint64
 	for _, k := range s.Checkpoints {
-		if k.State == "lost" && !k.Pinned {
+		if k.State == pb.StateLost && !k.Pinned {
 			lost = append(lost, k.Id)
 		}
 	}

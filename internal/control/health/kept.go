@@ -40,4 +40,4 @@ func Notes(k *pb.CheckpointInfo) string {
 }
 
 // LacksRecord reports whether nothing but its ID is known.
-func LacksRecord(k *pb.CheckpointInfo) bool { return k.State == "lost" && k.Size == 0 }
+func LacksRecord(k *pb.CheckpointInfo) bool { return k.State == pb.StateLost && k.Size == 0 }

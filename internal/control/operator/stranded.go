@@ -12,7 +12,7 @@ import (
 func Stranded(status *pb.Status, last uint64) error {
 	var names []string
 	for _, c := range status.GetCheckpoints() {
-		if c.Owed && c.Id < last && (c.BundlesUnreachable > 0 || c.State == "lost") {
+		if c.Owed && c.Id < last && (c.BundlesUnreachable > 0 || c.State == pb.StateLost) {
 			names = append(names, fmt.Sprintf("%d (step %d)", c.Id, c.Step))
 		}
 	}

@@ -1,5 +1,12 @@
 package pb
 
+// The states of a CheckpointInfo.
+const (
+	StateSaved   = "saved"
+	StateDurable = "durable"
+	StateLost    = "lost"
+)
+
 // All of these are false for a nil checkpoint.
 
 // Saved reports whether k has come as far as Checkpoint_SAVED. That does not mean that anyone may hear so.

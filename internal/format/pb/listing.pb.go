@@ -40,6 +40,8 @@ type CheckpointInfo struct {
 	Bundles            uint32                 `protobuf:"varint,12,opt,name=bundles,proto3" json:"bundles,omitempty"`
 	BundlesShort       uint32                 `protobuf:"varint,13,opt,name=bundles_short,json=bundlesShort,proto3" json:"bundles_short,omitempty"`                   // with live copies in fewer domains than wanted; 0 if only the store is meant to hold it
 	BundlesUnreachable uint32                 `protobuf:"varint,14,opt,name=bundles_unreachable,json=bundlesUnreachable,proto3" json:"bundles_unreachable,omitempty"` // with no live copy and none in the store
+	Candidate          bool                   `protobuf:"varint,210,opt,name=candidate,proto3" json:"candidate,omitempty"`                                            // a restore may take it, once it is whole; only a leader sets this
+	Whole              bool                   `protobuf:"varint,211,opt,name=whole,proto3" json:"whole,omitempty"`                                                    // every bundle can be read now; only a leader sets this
 	BundlesUnsynced    uint32                 `protobuf:"varint,150,opt,name=bundles_unsynced,json=bundlesUnsynced,proto3" json:"bundles_unsynced,omitempty"`         // with a live copy that has yet to reach its node's disk
 	PinNote            string                 `protobuf:"bytes,15,opt,name=pin_note,json=pinNote,proto3" json:"pin_note,omitempty"`
 	Label              string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`
@@ -186,6 +188,20 @@ func (x *CheckpointInfo) GetBundlesUnreachable() uint32 {
 	return 0
 }
 
+func (x *CheckpointInfo) GetCandidate() bool {
+	if x != nil {
+		return x.Candidate
+	}
+	return false
+}
+
+func (x *CheckpointInfo) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 func (x *CheckpointInfo) GetBundlesUnsynced() uint32 {
 	if x != nil {
 		return x.BundlesUnsynced
@@ -239,7 +255,7 @@ var File_listing_proto protoreflect.FileDescriptor
 
 const file_listing_proto_rawDesc = "" +
 	"\n" +
-	"\rlisting.proto\x12\x05kedge\x1a\frecord.proto\"\x8c\x05\n" +
+	"\rlisting.proto\x12\x05kedge\x1a\frecord.proto\"\xc2\x05\n" +
 	"\x0eCheckpointInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -257,7 +273,9 @@ const file_listing_proto_rawDesc = "" +
 	"\bclock_ms\x18> \x01(\x03R\aclockMs\x12\x18\n" +
 	"\abundles\x18\f \x01(\rR\abundles\x12#\n" +
 	"\rbundles_short\x18\r \x01(\rR\fbundlesShort\x12/\n" +
-	"\x13bundles_unreachable\x18\x0e \x01(\rR\x12bundlesUnreachable\x12*\n" +
+	"\x13bundles_unreachable\x18\x0e \x01(\rR\x12bundlesUnreachable\x12\x1d\n" +
+	"\tcandidate\x18\xd2\x01 \x01(\bR\tcandidate\x12\x15\n" +
+	"\x05whole\x18\xd3\x01 \x01(\bR\x05whole\x12*\n" +
 	"\x10bundles_unsynced\x18\x96\x01 \x01(\rR\x0fbundlesUnsynced\x12\x19\n" +
 	"\bpin_note\x18\x0f \x01(\tR\apinNote\x12\x14\n" +
 	"\x05label\x18\x14 \x01(\tR\x05label\x12+\n" +

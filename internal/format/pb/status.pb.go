@@ -41,6 +41,7 @@ type Status struct {
 	Settings        *Settings              `protobuf:"bytes,13,opt,name=settings,proto3" json:"settings,omitempty"`
 	IntervalMs      int64                  `protobuf:"varint,14,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`                  // as advised
 	Floor           uint64                 `protobuf:"varint,15,opt,name=floor,proto3" json:"floor,omitempty"`                                              // no restore takes an older checkpoint, even after the loss of all nodes
+	Choice          uint64                 `protobuf:"varint,210,opt,name=choice,proto3" json:"choice,omitempty"`                                           // the checkpoint that a restore would take now, or 0 if it would take none
 	EventsAfter     uint64                 `protobuf:"varint,16,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`               // the serial of the newest event that is no longer kept
 	VerifyBytesDone int64                  `protobuf:"varint,17,opt,name=verify_bytes_done,json=verifyBytesDone,proto3" json:"verify_bytes_done,omitempty"` // over all copies that open VERIFY commands read
 	VerifyBytes     int64                  `protobuf:"varint,18,opt,name=verify_bytes,json=verifyBytes,proto3" json:"verify_bytes,omitempty"`
@@ -218,6 +219,13 @@ func (x *Status) GetIntervalMs() int64 {
 func (x *Status) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
+	}
+	return 0
+}
+
+func (x *Status) GetChoice() uint64 {
+	if x != nil {
+		return x.Choice
 	}
 	return 0
 }
@@ -1595,7 +1603,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xf4\x0e\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\x8d\x0f\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1615,7 +1623,8 @@ const file_status_proto_rawDesc = "" +
 	"\bsettings\x18\r \x01(\v2\x0f.kedge.SettingsR\bsettings\x12\x1f\n" +
 	"\vinterval_ms\x18\x0e \x01(\x03R\n" +
 	"intervalMs\x12\x14\n" +
-	"\x05floor\x18\x0f \x01(\x04R\x05floor\x12!\n" +
+	"\x05floor\x18\x0f \x01(\x04R\x05floor\x12\x17\n" +
+	"\x06choice\x18\xd2\x01 \x01(\x04R\x06choice\x12!\n" +
 	"\fevents_after\x18\x10 \x01(\x04R\veventsAfter\x12*\n" +
 	"\x11verify_bytes_done\x18\x11 \x01(\x03R\x0fverifyBytesDone\x12!\n" +
 	"\fverify_bytes\x18\x12 \x01(\x03R\vverifyBytes\x12%\n" +

@@ -41,7 +41,7 @@ plant collected-pin operator 2 internal/control/catalog/retain.go 's/pinned: *c.
 plant reused-id damage-all 5 "internal/control/catalog/catalog.go internal/control/coordinator/fleet/recall.go" 's/newest == f.cat.LastId/newest >= f.cat.LastId/; s/c.LastId++ .. so that every reset.*/c.LastId = ledger.BaseID(c.Stored.Epoch)/'
 plant unguarded-chunk rival-runs 3 client/c/snapshot/guard.c 's/{span.address, span.address + span.bytes}, true/{span.address, span.address + span.bytes \/ 8192 * 4096}, true/'
 plant unverified-read damage 3 "internal/format/bundle/sealed.go internal/format/bundle/pack.go" 's/if p.sealedAs(chunk) || /if true || /; s/if sum.Sum128().Bytes() != chunk.hash/if false/'
-plant no-floor damage-all 4 internal/control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
+plant no-floor damage-all 4 internal/control/catalog/policy.go 's/ && k.Record.Id >= floor//'
 plant unbounded-stall freeze-agent 6 client/c/calls/checkpoint.c 's/required ? k->required_timeout : k->max_stall/k->required_timeout/'
 plant foreign-file-swept tour 8 internal/format/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}(-\\d+)?\\.bundle/\\.bundle/'
 # The same refusal breaks promise 2 if the drain happened to end before the rack died.

@@ -50,7 +50,7 @@ plant sweep-before-tombstone control/catalog/ledger.go 's/dirs\[dir\] = true/_ =
 plant manifest-unannounced control/coordinator/storework/drain.go 's/case catalog.Filled(k) && w.cat.Announced(k):/case catalog.Filled(k):/'
 plant passed-pin-is-floor control/catalog/checkpoints.go 's/if !k.PassedOver {/if true {/'
 plant pins-ignored control/catalog/retain.go 's/pinned: *c.cat().Pinned(id)/pinned: false/'
-plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
+plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= floor//'
 plant gaps-ignored control/catalog/policy.go 's/k.Saved() && !k.Lost() && !k.PassedOver && k.Record.Id/k.Saved() \&\& !k.Lost() \&\& k.Record.Id/' TestARunThatOutlivesItsEpochStillPassesOver
 plant unreachable-counted control/catalog/retain.go 's/return alive(k) && whole(k)/return alive(k)/'
 plant record-in-one-domain control/coordinator/confirm/records.go 's/len(domains) >= 2/len(domains) >= 1/'

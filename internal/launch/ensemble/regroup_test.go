@@ -22,7 +22,7 @@ func TestAMemberLeavesItsLeaderOnlyIfThatLosesNothing(t *testing.T) {
 		"the copies are in memory":  {"b", 2, 2, "saved", true, false},
 		"the store has everything":  {"bc", 3, 4, "durable", true, true},
 	} {
-		status := &pb.Status{Checkpoints: []*pb.CheckpointInfo{{Id: 1, State: c.newest}}}
+		status := &pb.Status{Checkpoints: []*pb.CheckpointInfo{{Id: 1, State: c.newest, Candidate: true}}}
 		for _, domain := range c.up {
 			status.Nodes = append(status.Nodes, &pb.NodeStatus{Up: true, Hello: &pb.Hello{Domain: string(domain), Diskless: c.diskless}})
 		}

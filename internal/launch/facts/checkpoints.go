@@ -9,29 +9,43 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// NewestWith returns the newest checkpoint that a restore may take and that passes test, or nil.
-func NewestWith(status *pb.Status, test func(*pb.CheckpointInfo) bool) *pb.CheckpointInfo {
+func newestWith(status *pb.Status, test func(*pb.CheckpointInfo) bool) *pb.CheckpointInfo {
 	for _, c := range slices.Backward(status.GetCheckpoints()) {
-		if c.State != "lost" && !c.PassedOver && test(c) {
+		if test(c) {
 			return c
 		}
 	}
 	return nil
 }
 
-// Newest returns the checkpoint that a restore would take, or nil.
+// Newest returns the newest candidate, or nil. It is as far as the job has got, and a restore takes it unless its nodes are away.
 func Newest(status *pb.Status) *pb.CheckpointInfo {
-	return NewestWith(status, func(*pb.CheckpointInfo) bool { return true })
+	return newestWith(status, (*pb.CheckpointInfo).GetCandidate)
 }
 
-// NewestDurable returns the one that it would take on other nodes.
+// Choice returns the checkpoint that a restore would take now, or nil.
+func Choice(status *pb.Status) *pb.CheckpointInfo {
+	return newestWith(status, func(c *pb.CheckpointInfo) bool { return c.Id == status.Choice })
+}
+
+// NewestDurable returns the one that a restore would take on other nodes, or nil.
 func NewestDurable(status *pb.Status) *pb.CheckpointInfo {
-	return NewestWith(status, func(c *pb.CheckpointInfo) bool { return c.State == "durable" })
+	return newestWith(status, func(c *pb.CheckpointInfo) bool { return c.Candidate && c.State == pb.StateDurable })
+}
+
+// WayBack returns the newest checkpoint of the job's own history that passes test, and that a rollback could take now.
+func WayBack(status *pb.Status, test func(*pb.CheckpointInfo) bool) *pb.CheckpointInfo {
+	return newestWith(status, func(c *pb.CheckpointInfo) bool { return c.Whole && !c.PassedOver && test(c) })
+}
+
+// LastSaved returns the last checkpoint that the job has saved and not turned from, even if no restore can take it.
+func LastSaved(status *pb.Status) *pb.CheckpointInfo {
+	return newestWith(status, func(c *pb.CheckpointInfo) bool { return !c.PassedOver && c.State != pb.StateLost })
 }
 
 // UndrainedPins returns the pins that the store lacks.
 func UndrainedPins(status *pb.Status) []*pb.CheckpointInfo {
-	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool { return !c.Pinned || c.State != "saved" })
+	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool { return !c.Pinned || c.State != pb.StateSaved })
 }
 
 // Tells reports whether a status shows all that the job has. From any other, nothing follows of what is not there.
@@ -50,14 +64,14 @@ func OnlyInMemory(status *pb.Status) bool {
 // NoLongerDurable returns what a drain made durable, which is checkpoint last and the pins before it, but is not so now.
 func NoLongerDurable(status *pb.Status, last uint64) []*pb.CheckpointInfo {
 	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool {
-		return c.State == "durable" || c.Id > last || c.Id < last && !c.Pinned
+		return c.State == pb.StateDurable || c.Id > last || c.Id < last && !c.Pinned
 	})
 }
 
 // CountOwed leaves out the pins.
 func CountOwed(status *pb.Status) (n int) {
 	for _, c := range status.GetCheckpoints() {
-		if c.State == "saved" && !c.Pinned && c.Owed {
+		if c.State == pb.StateSaved && !c.Pinned && c.Owed {
 			n++
 		}
 	}
@@ -77,7 +91,7 @@ func LastID(status *pb.Status) (id uint64) {
 func Progressed(before, after *pb.Status) bool {
 	old, known, fresh := Newest(before), LastID(before), 0
 	for _, c := range after.GetCheckpoints() {
-		if c.Id > known && c.State != "lost" && !c.PassedOver {
+		if c.Id > known && c.State != pb.StateLost && !c.PassedOver {
 			fresh++
 		}
 	}

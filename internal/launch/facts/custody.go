@@ -68,7 +68,7 @@ func SavesOnDisks(status *pb.Status) bool {
 
 // HasLostPin reports whether a pin can be read from nowhere.
 func HasLostPin(status *pb.Status) bool {
-	return slices.ContainsFunc(status.GetCheckpoints(), func(c *pb.CheckpointInfo) bool { return c.Pinned && c.State == "lost" })
+	return slices.ContainsFunc(status.GetCheckpoints(), func(c *pb.CheckpointInfo) bool { return c.Pinned && c.State == pb.StateLost })
 }
 
 // NamesUp returns the names of the live nodes.

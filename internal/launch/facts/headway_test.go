@@ -23,7 +23,7 @@ func TestPastTheDeadlineOnlyADrainThatGetsOnIsAwaited(t *testing.T) {
 }
 
 func TestDisklessAgentsMayHaveTheOnlyCopies(t *testing.T) {
-	status := &pb.Status{Nodes: []*pb.NodeStatus{{Hello: &pb.Hello{}}}, Checkpoints: []*pb.CheckpointInfo{{State: "saved"}, {State: "saved"}}}
+	status := &pb.Status{Nodes: []*pb.NodeStatus{{Hello: &pb.Hello{}}}, Checkpoints: []*pb.CheckpointInfo{{State: "saved", Candidate: true}, {State: "saved", Candidate: true}}}
 	require.False(t, OnlyInMemory(status))
 	status.Nodes[0].Hello.Diskless = true
 	require.True(t, OnlyInMemory(status))

@@ -148,7 +148,7 @@ func (s *supervisor) fail(cause string, crash bool) {
 		return
 	}
 	since := "and never saved a checkpoint"
-	if c := facts.Newest(s.Status); c != nil {
+	if c := facts.Choice(s.Status); c != nil {
 		since = fmt.Sprintf("without getting past step %d (checkpoint %d)", c.Step, c.Id)
 	} else if len(s.Status.GetCheckpoints()) > 0 {
 		since = "with no checkpoint that it can restore"
@@ -157,7 +157,7 @@ func (s *supervisor) fail(cause string, crash bool) {
 	if !crash || !s.fallBack(loop) {
 		advice := "Look at its output"
 		// A launch that the leader never let begin, as with another rank count, did not fail for its checkpoint.
-		if s.run() != nil && facts.Newest(s.Status) != nil {
+		if s.run() != nil && facts.LastSaved(s.Status) != nil {
 			advice += ", or go back with `kedge rollback`"
 		}
 		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("%s; the last time, %s. %s", loop, cause, advice)})
@@ -182,12 +182,10 @@ func (s *supervisor) fallBack(loop string) bool {
 	if s.retreat.times == 0 || left.Step > s.retreat.from {
 		s.retreat = retreat{from: left.Step, to: left.Step}
 	}
-	earlier := func(c *pb.CheckpointInfo) bool {
-		return c.Step < min(left.Step, s.retreat.to) && c.BundlesUnreachable == 0
-	}
+	earlier := func(c *pb.CheckpointInfo) bool { return c.Step < min(left.Step, s.retreat.to) }
 	// No try is spent on a checkpoint that has the same NaNs.
 	cleaner := func(c *pb.CheckpointInfo) bool { return earlier(c) && lastBlowUp(c) < lastBlowUp(left) }
-	to := cmp.Or(facts.NewestWith(s.Status, cleaner), facts.NewestWith(s.Status, earlier))
+	to := cmp.Or(facts.WayBack(s.Status, cleaner), facts.WayBack(s.Status, earlier))
 	if to == nil || s.retreat.times >= s.FallBack {
 		return false
 	}
@@ -201,7 +199,7 @@ func (s *supervisor) fallBack(loop string) bool {
 // failedOn returns the checkpoint that the job does not get past. That may be a lost one, which no restore may go behind.
 func (s *supervisor) failedOn() *pb.CheckpointInfo {
 	for _, c := range slices.Backward(s.Status.GetCheckpoints()) {
-		if !c.PassedOver && (c.State != "lost" || s.run().GetRestoredId() == 0) {
+		if !c.PassedOver && (c.State != pb.StateLost || s.run().GetRestoredId() == 0) {
 			return c
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/health/healthtest"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -306,7 +307,7 @@ func TestACheckpointThatWasLeftOnOtherNodesIsMissed(t *testing.T) {
 		"No other checkpoint can be reached":                       nil,
 	} {
 		s := New(Config{Left: &pb.Left{Id: 2, Step: 200, Nodes: []string{"n0", "n1"}}}, Shape{}, "a", false, start)
-		status := &pb.Status{Job: "model", Checkpoints: checkpoints, Nodes: []*pb.NodeStatus{{Hello: &pb.Hello{Name: "n0"}, Up: true}}}
+		status := healthtest.Marked(&pb.Status{Job: "model", Checkpoints: checkpoints, Nodes: []*pb.NodeStatus{{Hello: &pb.Hello{Name: "n0"}, Up: true}}})
 		said := ""
 		for _, e := range s.Decide(Observation{Now: start, Status: status}).Events {
 			said += e.Text

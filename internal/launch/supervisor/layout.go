@@ -94,7 +94,7 @@ func (l *layout) choose(status *pb.Status) error {
 		return TooManySpares(l.spares, len(pool))
 	}
 	if l.Counts == nil {
-		l.Ranks = cmp.Or(l.Ranks, int(facts.Newest(status).GetSize()), working)
+		l.Ranks = cmp.Or(l.Ranks, int(facts.LastSaved(status).GetSize()), working)
 		l.Counts = topology.Spread(l.Ranks, min(working, l.Ranks))
 	}
 	if l.slots = l.SlotNames(); l.slots == nil {

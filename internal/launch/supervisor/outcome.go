@@ -137,11 +137,11 @@ func (s *supervisor) doubtFinish() {
 		giveUp("no agent can say whether its last checkpoint was saved; `kedge list` shows what was")
 	case s.Errand:
 		s.result.Reason = "the command is done"
-	case !ran && s.Unfinished && facts.Newest(s.Status) != nil:
+	case !ran && s.Unfinished && facts.LastSaved(s.Status) != nil:
 		giveUp("it neither restored nor took a checkpoint, and its last run had not come to its end. Look at its output; a job with nothing left to do shows that by restoring and closing")
-	case !ran && s.Lenient && (s.Interrupted || s.launches > 1) && facts.Newest(s.Status) != nil:
+	case !ran && s.Lenient && (s.Interrupted || s.launches > 1) && facts.LastSaved(s.Status) != nil:
 		giveUp("it neither restored nor took a checkpoint, and its script, which was cut short before, would hide a failure. Look at its output; if nothing is left to do, have its outermost shell stop at any failure, as with set -eo pipefail")
-	case call == nil && facts.Newest(s.Status) != nil: // an earlier run has done the work, which these nodes may lack
+	case call == nil && facts.LastSaved(s.Status) != nil: // an earlier run has done the work, which these nodes may lack
 		s.result.last = s.Reached
 	case call == nil:
 	case call.Outcome == nil && s.outOfTime():

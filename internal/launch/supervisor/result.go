@@ -98,7 +98,7 @@ func (r *Result) LeaveUndrained(why error, last *pb.Status) {
 
 // Confirm judges a finished job by the status after its last drain. It returns what the log has yet to say of missed pins.
 func (r *Result) Confirm(status *pb.Status) (events []Event, err error) {
-	r.lastKept = slices.ContainsFunc(status.Checkpoints, func(c *pb.CheckpointInfo) bool { return c.Id == r.last.GetId() && c.State == "durable" })
+	r.lastKept = slices.ContainsFunc(status.Checkpoints, func(c *pb.CheckpointInfo) bool { return c.Id == r.last.GetId() && c.State == pb.StateDurable })
 	told := r.missed
 	r.missed = nil
 	for _, m := range status.MissedPins {

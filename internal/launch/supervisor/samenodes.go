@@ -19,8 +19,8 @@ func checkDisks(c Config, status *pb.Status) error {
 
 // missLeft returns what to say, if these nodes lack what the last allocation left on its disks.
 func missLeft(left *pb.Left, status *pb.Status) []Event {
-	whole := facts.NewestWith(status, func(c *pb.CheckpointInfo) bool { return c.BundlesUnreachable == 0 })
-	if status.Job == "" || whole.GetId() >= left.GetId() {
+	whole := facts.Choice(status)
+	if status.Job == "" || status.Fork != "" || status.RollingBack || whole.GetId() >= left.GetId() {
 		return nil
 	}
 	nodes := facts.ByName(status)

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"halyard.example/kedge/internal/control/health/healthtest"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/launch/facts"
@@ -78,7 +79,7 @@ func (w *world) step(e *Exit) {
 	o := Observation{Now: w.clock, Exit: e, Signals: w.sent, RolledBack: w.rolledBack, Probed: w.probed, HandedOver: w.handedOver}
 	w.rolledBack, w.probed, w.handedOver = nil, nil, nil
 	if !w.silent {
-		o.Status = proto.CloneOf(w.state)
+		o.Status = proto.CloneOf(healthtest.Marked(w.state))
 	}
 	d := decideOnTape(w, o)
 	require.NoError(w.t, d.Err)
@@ -155,7 +156,7 @@ func (w *world) pass(d time.Duration) {
 }
 
 func (w *world) save(step int64) {
-	id := facts.Newest(w.state).GetId() + 1
+	id := facts.LastSaved(w.state).GetId() + 1
 	w.state.Checkpoints = append(w.state.Checkpoints, &pb.CheckpointInfo{Id: id, Step: step, State: "saved"})
 	w.state.Run.LastId = id
 	for _, n := range w.state.Nodes {

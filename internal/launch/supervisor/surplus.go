@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 )
 
@@ -25,7 +26,7 @@ func (l *layout) surplus(o Observation, running bool) (surplus Surplus) {
 	}
 	whole := true
 	for _, c := range o.Status.Checkpoints {
-		if c.State == "lost" || c.BundlesUnreachable > 0 {
+		if c.State == pb.StateLost || c.BundlesUnreachable > 0 {
 			return surplus
 		}
 		whole = whole && c.BundlesShort == 0

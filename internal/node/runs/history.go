@@ -19,9 +19,9 @@ func (k *rank) Label(seq uint64, label string) {
 func (k *rank) Kept(ctx context.Context) (kept []snapshot.Kept, err error) {
 	answer, err := k.host.command(ctx, &pb.Command{Verb: pb.Command_LIST})
 	for _, c := range answer.GetCheckpoints() {
-		if c.State != "lost" {
+		if c.State != pb.StateLost {
 			kept = append(kept, snapshot.Kept{
-				Info: snapshot.Info{ID: c.Id, Step: c.Step}, Label: c.Label, Durable: c.State == "durable", PassedOver: c.PassedOver,
+				Info: snapshot.Info{ID: c.Id, Step: c.Step}, Label: c.Label, Durable: c.State == pb.StateDurable, PassedOver: c.PassedOver,
 				VersionOf: c.Versions.Of,
 			})
 		}

@@ -20,7 +20,7 @@ func (c *Console) Pin(ctx context.Context, id uint64, note string) error {
 		return err
 	}
 	return c.change(ctx, &pb.Command{Verb: pb.Command_PIN, Id: id, Note: note}, func(k *pb.CheckpointInfo) string {
-		if k.State == "saved" {
+		if k.State == pb.StateSaved {
 			return fmt.Sprintf("Pinned %s. It is not in the store yet; `kedge drain --wait` returns when it is.", named(k))
 		}
 		return fmt.Sprintf("Pinned %s.", named(k))
@@ -48,7 +48,7 @@ func (c *Console) GiveUpMissed(ctx context.Context) error {
 // Drain has the newest checkpoint copied to the store next.
 func (c *Console) Drain(ctx context.Context, wait bool) error {
 	return c.change(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: wait}, func(k *pb.CheckpointInfo) string {
-		if k.State == "durable" {
+		if k.State == pb.StateDurable {
 			return fmt.Sprintf("The store holds %s: it is durable.", named(k))
 		}
 		return fmt.Sprintf("Draining %s; `kedge drain --wait` returns when it is durable.", named(k))

@@ -74,7 +74,7 @@ func (c *Console) printList(all []*pb.CheckpointInfo) error {
 		if k.TakenUnixMs != 0 {
 			taken = time.UnixMilli(k.TakenUnixMs).Format(time.DateTime)
 		}
-		if k.State == "durable" {
+		if k.State == pb.StateDurable {
 			inStore = units.Size(k.StoredBytes).String()
 		}
 		rows = append(rows, []string{fmt.Sprint(k.Id), step, k.State, taken, units.Size(k.Bytes).String(), inStore, health.KeptFor(k), Printable(health.Notes(k))})

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"halyard.example/kedge/internal/control/health"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/stored"
 	"halyard.example/kedge/internal/store"
 )
@@ -68,7 +69,7 @@ func (c *Console) addKept(ctx context.Context, silence *health.Silence) {
 	all, err := c.listing.get(ctx, c.client.Store())
 	silence.Kept, silence.Missing, silence.Unlisted = infos(all).Checkpoints, nil, err
 	for _, k := range all {
-		if k.InStore() && k.Info.State == "lost" {
+		if k.InStore() && k.Info.State == pb.StateLost {
 			silence.Missing = append(silence.Missing, k.Info.Id)
 		}
 	}

@@ -96,7 +96,7 @@ func (c *Console) listFound(ctx context.Context, visitor *epoch.Visitor) ([]*sto
 		missing, err := k.Look(ctx, c.client.Store())
 		if err != nil {
 			return nil, err
-		} else if len(missing) > 0 && k.Info.State != "lost" {
+		} else if len(missing) > 0 && k.Info.State != pb.StateLost {
 			damage = append(damage, missing...)
 		}
 	}
@@ -120,7 +120,7 @@ func (c *Console) nameGivenUp(all []*pb.CheckpointInfo) {
 	for _, k := range slices.Backward(all) {
 		switch {
 		case k.PassedOver:
-		case k.State == "lost" || k.BundlesUnreachable > 0:
+		case k.State == pb.StateLost || k.BundlesUnreachable > 0:
 			c.remark("%s is not whole, so the job cannot resume from it. If its files or nodes can be brought back, do that and run `kedge recover` again before the next launch", named(k))
 		default:
 			return

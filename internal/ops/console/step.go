@@ -35,7 +35,7 @@ func ownOfStep(all []*pb.CheckpointInfo, step int64) (uint64, error) {
 		case health.LacksRecord(k) || k.Step != step:
 		case k.PassedOver:
 			passedOver = append(passedOver, k.Id)
-		case k.State == "lost":
+		case k.State == pb.StateLost:
 			lost = append(lost, k.Id)
 		default:
 			return k.Id, nil

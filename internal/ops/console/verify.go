@@ -65,9 +65,9 @@ func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id 
 			findings = append(findings, &pb.Finding{Id: k.Info.Id, Detail: err.Error(), Unread: true})
 		}
 		answer.Findings = append(answer.Findings, findings...)
-		if len(findings) == 0 && k.Info.State == "lost" {
-			k.Info.State, found = "durable", append(found, k.Info.Id)
-		} else if k.Info.State != "lost" {
+		if len(findings) == 0 && k.Info.State == pb.StateLost {
+			k.Info.State, found = pb.StateDurable, append(found, k.Info.Id)
+		} else if k.Info.State != pb.StateLost {
 			damage = append(damage, slices.DeleteFunc(findings, (*pb.Finding).GetUnread)...)
 		}
 	}
@@ -117,7 +117,7 @@ func (c *Console) judgeEmpty(ctx context.Context) error {
 
 // isLost is false for a pin that was not looked for, since only the nodes can have it.
 func isLost(answer *pb.Answer, k *pb.CheckpointInfo) bool {
-	return k.State == "lost" && (k.Bundles > 0 || !slices.ContainsFunc(answer.Findings, func(f *pb.Finding) bool { return f.Id == k.Id && f.Unread }))
+	return k.State == pb.StateLost && (k.Bundles > 0 || !slices.ContainsFunc(answer.Findings, func(f *pb.Finding) bool { return f.Id == k.Id && f.Unread }))
 }
 
 func judge(answer *pb.Answer) error {

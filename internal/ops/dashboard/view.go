@@ -35,7 +35,7 @@ func viewOf(s *pb.Status) map[string]any {
 	// Events tell what happened to a checkpoint, and only the list what has become of it.
 	fates := map[uint64]string{}
 	for _, k := range s.Checkpoints {
-		if fates[k.Id] = k.State; k.PassedOver && k.State != "lost" {
+		if fates[k.Id] = k.State; k.PassedOver && k.State != pb.StateLost {
 			fates[k.Id] = "passed over"
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/control/jobstate"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/ops/console"
 	"halyard.example/kedge/internal/ops/stored"
@@ -119,7 +120,7 @@ func (m *Member) askStore(ctx context.Context) error {
 	for _, k := range slices.Backward(all) {
 		if _, err := stored.Confirm(ctx, st, []*stored.Checkpoint{k}); err != nil {
 			return err
-		} else if info := k.Info; info.State == "durable" && !info.PassedOver {
+		} else if info := k.Info; info.State == pb.StateDurable && !info.PassedOver {
 			m.Durable = &info.Step
 			break
 		}

@@ -80,7 +80,7 @@ func Read(ctx context.Context, st store.Store) (Listing, error) {
 			return Listing{}, err
 		}
 		k := &Checkpoint{dir: d.Dir, record: r, bundles: r.GetBundles(), Info: &pb.CheckpointInfo{
-			Id: d.Id, Step: r.GetStep(), State: "durable", Pinned: slices.Contains(entry.Pins, d.Id), PassedOver: d.PassedOver,
+			Id: d.Id, Step: r.GetStep(), State: pb.StateDurable, Pinned: slices.Contains(entry.Pins, d.Id), PassedOver: d.PassedOver,
 			Parent: r.GetParent(), Job: r.GetJob(), Size: r.GetSize(), StoredBytes: d.StoredBytes,
 			Label: r.GetLabel(), Versions: r.GetVersions(), PinNote: catalog.PinNote(entry, d.Id),
 			TakenUnixMs: r.GetTakenUnixMs(), ClockMs: r.GetClockMs(), Bundles: uint32(len(r.GetBundles())),
@@ -94,7 +94,7 @@ func Read(ctx context.Context, st store.Store) (Listing, error) {
 			manifests[d.Id] = r
 		}
 		if d.Lost || len(d.Bad) > 0 || r == nil {
-			k.Info.State = "lost"
+			k.Info.State = pb.StateLost
 		}
 		all = append(all, k)
 	}
@@ -108,7 +108,7 @@ func Read(ctx context.Context, st store.Store) (Listing, error) {
 	for _, id := range entry.Pins {
 		if cat.Find(id) == nil {
 			all = append(all, &Checkpoint{
-				Info: &pb.CheckpointInfo{Id: id, State: "lost", Pinned: true, PinNote: catalog.PinNote(entry, id)},
+				Info: &pb.CheckpointInfo{Id: id, State: pb.StateLost, Pinned: true, PinNote: catalog.PinNote(entry, id)},
 				flaw: "this pin has not reached the store, so only the nodes that saved it can have it",
 			})
 		}
@@ -143,7 +143,7 @@ func Confirm(ctx context.Context, st store.Store, all []*Checkpoint) ([]*Checkpo
 	var lacking []*Checkpoint
 	ends := 0
 	for _, k := range slices.Backward(all) {
-		if k.Info.State != "durable" {
+		if k.Info.State != pb.StateDurable {
 			continue
 		}
 		look := ledger.MissingBundles
@@ -154,7 +154,7 @@ func Confirm(ctx context.Context, st store.Store, all []*Checkpoint) ([]*Checkpo
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		} else if err == nil && len(missing) > 0 { // as for a leader, a directory that cannot be read proves nothing
-			k.Info.State, k.Info.BundlesUnreachable, lacking = "lost", uint32(len(missing)), append(lacking, k)
+			k.Info.State, k.Info.BundlesUnreachable, lacking = pb.StateLost, uint32(len(missing)), append(lacking, k)
 		}
 	}
 	if len(lacking) == 0 {

@@ -35,11 +35,11 @@ func (r Reportable) mustCover(id uint64) {
 func (r Reportable) State(lost bool) string {
 	switch r.mustCover(r.k.GetRecord().GetId()); {
 	case lost:
-		return "lost"
+		return pb.StateLost
 	case catalog.Secure(r.k):
-		return "durable"
+		return pb.StateDurable
 	}
-	return "saved"
+	return pb.StateSaved
 }
 
 // Outcome returns the outcome of the call that made the checkpoint, to send to its ranks.

@@ -94,7 +94,7 @@ func (c *Copies) examine(k *pb.Checkpoint) *finding {
 		if len(c.OwnHolders(b)) > 0 {
 			f.held++
 		}
-		if !live && (!Written(k, i) || catalog.IsBad(k, i)) || c.IsRotten(k, i) {
+		if !HasSource(k, i, c.Holders(b)) || c.IsRotten(k, i) {
 			f.unreachable++
 		} else if live && !k.Lost() && !k.SingleCopy() && !care.Pared && !redundant && (c.fleet.Domains() > 1 && !c.roles.NoRoomForPartners() || !Written(k, i)) {
 			f.short = append(f.short, i)
@@ -126,6 +126,12 @@ func (c *Copies) examineCopies(f *finding, k *pb.Checkpoint, b *pb.Bundle, care 
 			f.last = append(f.last, at)
 		}
 	}
+}
+
+// HasSource reports whether one of these holders or the store has a bundle of k.
+func HasSource(k *pb.Checkpoint, position int, holders []Held) bool {
+	stored := Written(k, position) && !catalog.IsBad(k, position)
+	return len(holders) > 0 || stored
 }
 
 // Whole reports whether every bundle of k can be read now.

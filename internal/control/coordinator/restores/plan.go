@@ -26,39 +26,69 @@ func (rs *Restores) Plan(assumeDead []string) (*pb.RestorePlan, error) {
 		return &pb.RestorePlan{Error: true, Reason: fork}, nil
 	}
 	plan := &pb.RestorePlan{}
-	candidates, reason := rs.cat.Candidates(), "it is the newest checkpoint that is whole"
-	if source := rs.cat.RollbackSource(); source != nil {
-		candidates, reason = []*pb.Checkpoint{source}, "a rollback to it is under way, and a restore waits for that"
-	}
-	for _, k := range candidates {
-		tiers, missing := &pb.TierBytes{}, 0
-		for position, b := range k.Record.Bundles {
-			holders := slices.DeleteFunc(slices.Clone(rs.copies.Holders(b)), dead)
-			own := slices.IndexFunc(holders, func(h copies.Held) bool { return h.Node.Name() == b.Holders[0] })
-			switch {
-			case rs.copies.IsRotten(k, position) || len(holders) == 0 && (!copies.Written(k, position) || catalog.IsBad(k, position)):
-				missing++
-			case own >= 0 && holders[own].InMemory:
-				tiers.Memory += b.Bytes
-			case own >= 0:
-				tiers.Disk += b.Bytes
-			case len(holders) > 0:
-				tiers.Peer += b.Bytes
-			default:
-				tiers.Store += b.Bytes
-			}
-		}
-		if missing == 0 {
-			plan.Id, plan.Step, plan.Tiers, plan.Reason = k.Record.Id, k.Record.Step, tiers, reason
-			return plan, nil
-		}
+	chosen, passed := rs.foresee(func(k *pb.Checkpoint) bool {
+		_, missing := rs.sourcesWithout(k, dead)
+		return missing == 0
+	})
+	for _, k := range passed {
+		_, missing := rs.sourcesWithout(k, dead)
 		plan.Passed = append(plan.Passed, explainMissing(k, missing))
+	}
+	if chosen != nil {
+		plan.Id, plan.Step, plan.Reason = chosen.Record.Id, chosen.Record.Step, "it is the newest checkpoint that is whole"
+		if plan.Tiers, _ = rs.sourcesWithout(chosen, dead); chosen == rs.cat.RollbackSource() {
+			plan.Reason = "a rollback to it is under way, and a restore waits for that"
+		}
+		return plan, nil
 	}
 	plan.Reason = "the job has not saved a checkpoint, and would start from the beginning"
 	if plan.Error = rs.cat.JobHasSaved(); plan.Error {
 		plan.Reason = strings.Join(append(plan.Passed[:len(plan.Passed):len(plan.Passed)], "no checkpoint that a restore may take would be whole"), "; ")
 	}
 	return plan, nil
+}
+
+// Choice returns the checkpoint that a restore would take now, among those that anyone may hear of, or nil.
+func (rs *Restores) Choice() *pb.Checkpoint {
+	if rs.Fork() != "" {
+		return nil
+	}
+	chosen, _ := rs.foresee(func(k *pb.Checkpoint) bool { return rs.copies.Whole(k) && rs.confirmer.Visible(k) })
+	return chosen
+}
+
+// foresee is catalog.Choose as it will be once a rollback that is under way has taken effect.
+func (rs *Restores) foresee(whole catalog.Whole) (chosen *pb.Checkpoint, passed []*pb.Checkpoint) {
+	switch source := rs.cat.RollbackSource(); {
+	case source == nil:
+		return rs.cat.Choose(whole)
+	case whole(source):
+		return source, nil
+	default:
+		return nil, []*pb.Checkpoint{source}
+	}
+}
+
+// sourcesWithout says where k would be read from if some holders were dead, and counts the bundles that could not be.
+func (rs *Restores) sourcesWithout(k *pb.Checkpoint, dead func(copies.Held) bool) (tiers *pb.TierBytes, missing int) {
+	tiers = &pb.TierBytes{}
+	for position, b := range k.Record.Bundles {
+		holders := slices.DeleteFunc(slices.Clone(rs.copies.Holders(b)), dead)
+		own := slices.IndexFunc(holders, func(h copies.Held) bool { return h.Node.Name() == b.Holders[0] })
+		switch {
+		case !copies.HasSource(k, position, holders) || rs.copies.IsRotten(k, position):
+			missing++
+		case own >= 0 && holders[own].InMemory:
+			tiers.Memory += b.Bytes
+		case own >= 0:
+			tiers.Disk += b.Bytes
+		case len(holders) > 0:
+			tiers.Peer += b.Bytes
+		default:
+			tiers.Store += b.Bytes
+		}
+	}
+	return tiers, missing
 }
 
 func explainMissing(k *pb.Checkpoint, missing int) string {

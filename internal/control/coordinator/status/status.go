@@ -67,7 +67,7 @@ func (rp *Reporter) List() []*pb.CheckpointInfo {
 	// A pin that no record matches must be seen, because `kedge drain --wait` fails until it is unpinned.
 	for _, id := range rp.cat.Next.Pins {
 		if rp.cat.Recalled && rp.cat.Find(id) == nil {
-			infos = append(infos, &pb.CheckpointInfo{Id: id, State: "lost", Pinned: true, PinNote: catalog.PinNote(rp.cat.Next, id)})
+			infos = append(infos, &pb.CheckpointInfo{Id: id, State: pb.StateLost, Pinned: true, PinNote: catalog.PinNote(rp.cat.Next, id)})
 		}
 	}
 	slices.SortStableFunc(infos, func(a, b *pb.CheckpointInfo) int { return cmp.Compare(a.Id, b.Id) })
@@ -86,12 +86,16 @@ func (rp *Reporter) Info(k *pb.Checkpoint) *pb.CheckpointInfo {
 		Label: r.Label, PinNote: catalog.PinNote(rp.cat.Next, r.Id), Job: r.Job, Size: r.Size, Bytes: h.Bytes(), StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
 		Bundles: uint32(r.BundleCount()), BundlesUnreachable: uint32(h.Unreachable()), ClockMs: r.ClockMs, Versions: r.Versions,
 	}
+	info.Candidate, info.Whole = catalog.Candidate(k, rp.floor()) && info.State != pb.StateLost, rp.copies.Whole(k)
 	if rp.copies.IsLocal(r.Id) {
 		info.BundlesShort, info.BundlesUnsynced = uint32(len(h.Short())), uint32(h.Unsynced())
 	}
 	rp.collector.Explain(k, info)
 	return info
 }
+
+// floor is the one that a restore on any nodes would keep to. This leader's own rises with a manifest, a moment before its checkpoint is durable.
+func (rp *Reporter) floor() uint64 { return min(rp.cat.Next.Floor, rp.cat.Stored.Floor) }
 
 func (rp *Reporter) Status(brief bool) *pb.Status {
 	s := &pb.Status{
@@ -115,8 +119,8 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 		s.MemoryMode = new(uint32(mode))
 	}
 	s.UnansweredMs = rp.term.Since(cmp.Or(rp.fleet.Unanswered(), rp.term.Now())).Milliseconds()
-	// The floor rises with a manifest, a moment before its checkpoint is durable.
-	s.Floor, s.EventsAfter, s.Refusal = min(rp.cat.Next.Floor, rp.cat.Stored.Floor), rp.cat.EventsAfter, rp.refusedRun()
+	s.Choice = rp.restores.Choice().GetRecord().GetId()
+	s.Floor, s.EventsAfter, s.Refusal = rp.floor(), rp.cat.EventsAfter, rp.refusedRun()
 	for _, n := range rp.fleet.Live() {
 		for _, r := range n.Up().GetReport().GetRuns() {
 			if r.Active && r.Id != rp.cat.Run.GetId() && !rp.cat.Ended(r.Id) {

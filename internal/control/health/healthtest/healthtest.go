@@ -45,6 +45,18 @@ func Healthy(nodes, racks int) *pb.Status {
 			s.Checkpoints = append(s.Checkpoints, &pb.CheckpointInfo{Id: id, Step: step, State: kept, TakenUnixMs: taken, Bytes: bytes})
 		}
 	}
+	return Marked(s)
+}
+
+// Marked gives a status that a test has made up the marks that a leader would, and returns it.
+func Marked(s *pb.Status) *pb.Status {
+	s.Choice = 0
+	for _, k := range s.Checkpoints {
+		k.Candidate = k.State != pb.StateLost && !k.PassedOver && k.Id >= s.Floor
+		if k.Whole = k.State != pb.StateLost && k.BundlesUnreachable == 0; k.Candidate && k.Whole {
+			s.Choice = k.Id
+		}
+	}
 	return s
 }
 
