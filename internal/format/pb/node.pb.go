@@ -2021,6 +2021,7 @@ type Orders struct {
 	// Holders for new bundles, best first, none in this node's domain. The first
 	// copies-1 are in distinct domains where there are enough; the rest are for hedging.
 	Partners     []*Peer  `protobuf:"bytes,2,rep,name=partners,proto3" json:"partners,omitempty"`
+	Home         *Peer    `protobuf:"bytes,240,opt,name=home,proto3" json:"home,omitempty"` // this node, as others get it for a partner
 	Copies       uint32   `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
 	Drop         []uint64 `protobuf:"fixed64,4,rep,packed,name=drop,proto3" json:"drop,omitempty"`
 	Tasks        []*Task  `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"` // a task that is no longer listed is cancelled
@@ -2093,6 +2094,13 @@ func (x *Orders) GetRuns() []*RunOrders {
 func (x *Orders) GetPartners() []*Peer {
 	if x != nil {
 		return x.Partners
+	}
+	return nil
+}
+
+func (x *Orders) GetHome() *Peer {
+	if x != nil {
+		return x.Home
 	}
 	return nil
 }
@@ -3248,10 +3256,11 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xd2\x06\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xf4\x06\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
-	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
+	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12 \n" +
+	"\x04home\x18\xf0\x01 \x01(\v2\v.kedge.PeerR\x04home\x12\x16\n" +
 	"\x06copies\x18\x03 \x01(\rR\x06copies\x12\x12\n" +
 	"\x04drop\x18\x04 \x03(\x06R\x04drop\x12!\n" +
 	"\x05tasks\x18\x05 \x03(\v2\v.kedge.TaskR\x05tasks\x12#\n" +
@@ -3463,27 +3472,28 @@ var file_node_proto_depIdxs = []int32{
 	0,  // 29: kedge.Workplace.seating:type_name -> kedge.Seating
 	23, // 30: kedge.Orders.runs:type_name -> kedge.RunOrders
 	22, // 31: kedge.Orders.partners:type_name -> kedge.Peer
-	28, // 32: kedge.Orders.tasks:type_name -> kedge.Task
-	22, // 33: kedge.Orders.neighbors:type_name -> kedge.Peer
-	22, // 34: kedge.Orders.sounded:type_name -> kedge.Peer
-	4,  // 35: kedge.Peer.disk_site:type_name -> kedge.DiskSite
-	24, // 36: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	25, // 37: kedge.RunOrders.choices:type_name -> kedge.Choice
-	14, // 38: kedge.Outcome.skip:type_name -> kedge.Skip
-	27, // 39: kedge.Choice.sources:type_name -> kedge.Source
-	26, // 40: kedge.Choice.route:type_name -> kedge.Route
-	35, // 41: kedge.Route.atlas:type_name -> kedge.Atlas
-	27, // 42: kedge.Route.sources:type_name -> kedge.Source
-	34, // 43: kedge.Source.bundle:type_name -> kedge.Bundle
-	22, // 44: kedge.Source.holders:type_name -> kedge.Peer
-	2,  // 45: kedge.Task.kind:type_name -> kedge.Task.Kind
-	27, // 46: kedge.Task.source:type_name -> kedge.Source
-	33, // 47: kedge.Task.ranks:type_name -> kedge.Span
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	22, // 32: kedge.Orders.home:type_name -> kedge.Peer
+	28, // 33: kedge.Orders.tasks:type_name -> kedge.Task
+	22, // 34: kedge.Orders.neighbors:type_name -> kedge.Peer
+	22, // 35: kedge.Orders.sounded:type_name -> kedge.Peer
+	4,  // 36: kedge.Peer.disk_site:type_name -> kedge.DiskSite
+	24, // 37: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	25, // 38: kedge.RunOrders.choices:type_name -> kedge.Choice
+	14, // 39: kedge.Outcome.skip:type_name -> kedge.Skip
+	27, // 40: kedge.Choice.sources:type_name -> kedge.Source
+	26, // 41: kedge.Choice.route:type_name -> kedge.Route
+	35, // 42: kedge.Route.atlas:type_name -> kedge.Atlas
+	27, // 43: kedge.Route.sources:type_name -> kedge.Source
+	34, // 44: kedge.Source.bundle:type_name -> kedge.Bundle
+	22, // 45: kedge.Source.holders:type_name -> kedge.Peer
+	2,  // 46: kedge.Task.kind:type_name -> kedge.Task.Kind
+	27, // 47: kedge.Task.source:type_name -> kedge.Source
+	33, // 48: kedge.Task.ranks:type_name -> kedge.Span
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }

@@ -53,14 +53,14 @@ plant pins-ignored control/catalog/retain.go 's/pinned: *c.cat().Pinned(id)/pinn
 plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= floor//'
 plant gaps-ignored control/catalog/policy.go 's/k.Saved() && !k.Lost() && !k.PassedOver && k.Record.Id/k.Saved() \&\& !k.Lost() \&\& k.Record.Id/' TestARunThatOutlivesItsEpochStillPassesOver
 plant unreachable-counted control/catalog/retain.go 's/return alive(k) && whole(k)/return alive(k)/'
-plant record-in-one-domain control/coordinator/confirm/records.go 's/len(domains) >= 2/len(domains) >= 1/'
+plant record-in-one-domain control/coordinator/confirm/records.go 's/cover.Suffices()/cover.Lacks() <= 1/'
 plant drop-untold control/changes/reports.go 's/if listed < len(r.told) {/if listed+1 < len(r.told) {/'
 plant change-untold control/changes/reports.go 's/if t.holding != h && /if t.holding == nil \&\& /'
 plant picture-outlives-session control/coordinator/fleet/sessions.go 's/n.picture, n.touchedCopies = /_, n.touchedCopies = /'
 plant finding-outlives-copy control/coordinator/copies/survey.go '/^\tc.lookAgainAt(bundle)$/d'
 plant verdict-outlives-standing control/coordinator/collect/grounds.go 's/secure\[c\] != co.secure\[c\] || //'
 plant unsynced-commit control/coordinator/copies/copies.go 's/(synced || !disk)/(synced || !disk || true)/' TestDisklessPartnersDoNotSaveTheBundleOfANodeWithADisk
-plant surplus-dropped-blindly control/coordinator/copies/surplus.go 's/len(c.copies\[b.GetId()\]) <= copies/b == nil/; s/return fleet.CountDomains(staying) == copies/return true || fleet.CountDomains(staying) == copies/'
+plant surplus-dropped-blindly control/coordinator/copies/surplus.go 's/len(c.copies\[b.GetId()\]) <= copies/b == nil/; s/return fleet.CoverOf(/return true || fleet.CoverOf(/'
 plant first-save-unstored control/catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /' TestAJobsFirstSaveWaitsForTheStoreLog
 plant drains-outrun-deletion control/coordinator/storework/drain.go 's/ || sweepsBehind / || false /' TestDrainsWaitForASweepThatIsBehind
 plant last-drain-waits control/coordinator/storework/drain.go 's/ && !w.hurried(urgent)//' TestDrainsWaitForASweepThatIsBehind
@@ -124,7 +124,7 @@ plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.
 
 simulation=TestHandOvers
 plant donors-count control/coordinator/copies/copies.go 's/if !c.cat.HasDonors() {/if true {/'
-plant donors-take-copies control/coordinator/fleet/fleet.go 's/n.Live() && !n.donor/n.Live()/'
+plant donors-take-copies control/coordinator/fleet/fleet.go 's/n.Live() && !n.Donor()/n.Live()/'
 plant successors-are-members control/coordinator/handover/lobby.go 's/case allocation == h.cat.Stored.Allocation,/& first.Successor,/'
 plant released-unrecorded control/coordinator/handover/donors.go 's/if h.atStake(k) && h.unsettled/if false \&\& h.unsettled/'
 plant released-before-resuming control/coordinator/handover/donors.go 's/if h.mayGoBack() || /if /'

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/node/transfer"
@@ -34,6 +35,7 @@ const (
 type View struct {
 	Now       time.Time
 	Node      string
+	Home      *pb.Peer   // this node
 	Partners  []*pb.Peer // best first
 	Neighbors []*pb.Peer // in this node's domain
 	Copies    int
@@ -148,7 +150,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		return false
 	}
 	rp.removeFailed()
-	rp.plan.Takers = rp.wellDomains() >= v.Copies
+	rp.plan.Takers = rp.hasTakers()
 	standsIn := rp.needsStandIn()
 	rp.plan.Stranded = !v.Saved && rp.stranded(standsIn)
 	// Checkpoints commit in order. Bundles that shared the link would all be late, and each push would look slow.
@@ -171,40 +173,39 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		return true
 	}
 
-	want := v.Copies - 1
-	if standsIn {
-		want++
-	}
-	good, whole := map[string]bool{}, map[string]bool{} // domains
+	base := rp.ownCover(standsIn)
+	good, whole, anyWhole := base, base, false
 	willSync := v.Synced || !never && rp.diskWaiting < diskStall
 	for _, p := range rp.pushes {
 		if rp.isNamed(p) && (p.Whole || !p.slow) && !inMemory(p) {
-			good[p.Peer.Domain] = true
+			good.Add(placeOf(p.Peer))
 			willSync = willSync || !p.Peer.Diskless && p.SyncErr == nil
 			if p.Whole {
-				whole[p.Peer.Domain] = true
+				whole.Add(placeOf(p.Peer))
+				anyWhole = true
 			}
 		}
 	}
 	for _, p := range rp.pushes {
-		if p.slow && !p.Whole && len(whole) >= want && willSync {
+		if p.slow && !p.Whole && whole.Suffices() && willSync {
 			rp.cancel(p) // it has lost, and only loads a link that is slow already
 		}
 	}
-	most := want + maxHedges
+	most := base.Lacks() + maxHedges
 	if willSync { // or else more copies in memory would only put off the skip
 		most += rp.lentCopies()
 	}
+	helps := func(p *pb.Peer) bool { return good.Helps(placeOf(p)) }
 	for len(rp.pushes) < most {
 		var peer *pb.Peer
-		if len(good) < want {
-			peer = rp.pick(v.Partners, func(p *pb.Peer) bool { return !good[p.Domain] })
+		if !good.Suffices() {
+			peer = rp.pick(v.Partners, helps)
 		}
 		// A neighbor's copy can stand in for this node's, but adds no domain to it, and so does nothing for a save that counts this one.
-		if peer == nil && len(good) < want && standsIn {
-			peer = rp.pick(v.Neighbors, func(p *pb.Peer) bool { return !good[p.Domain] })
+		if peer == nil && !good.Suffices() && standsIn {
+			peer = rp.pick(v.Neighbors, helps)
 		}
-		if peer == nil && !willSync && len(whole) > 0 {
+		if peer == nil && !willSync && anyWhole {
 			hasDisk := func(p *pb.Peer) bool { return !p.Diskless }
 			peer = cmp.Or(rp.pick(v.Partners, hasDisk), rp.pick(v.Neighbors, hasDisk))
 		}
@@ -212,9 +213,10 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 			break
 		}
 		rp.start(peer)
-		good[peer.Domain], willSync = true, willSync || !peer.Diskless
+		good.Add(placeOf(peer))
+		willSync = willSync || !peer.Diskless
 	}
-	rp.plan.Busy = rp.sending(want)
+	rp.plan.Busy = rp.sending(base)
 	cause, detail := rp.hopeless(never && !willSync)
 	if cause == "" {
 		rp.hopeful = v.Now
@@ -226,20 +228,30 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 
 // HasTakers is Plan.Takers for a bundle that no peer has been sent yet.
 func HasTakers(partners, neighbors []*pb.Peer, copies int) bool {
-	rp := Replication{view: View{Partners: partners, Neighbors: neighbors}}
-	return rp.wellDomains() >= copies
+	rp := Replication{view: View{Partners: partners, Neighbors: neighbors, Copies: copies}}
+	return rp.hasTakers()
 }
 
-// wellDomains counts those with a peer that has a disk, and has neither failed this bundle nor been slow with it.
-func (rp *Replication) wellDomains() int {
-	domains := map[string]bool{}
+func placeOf(p *pb.Peer) placement.Place { return placement.Place{Rack: p.GetDomain()} }
+
+// ownCover returns what this node's own copy covers, which is nothing if another must stand in for it.
+func (rp *Replication) ownCover(standsIn bool) placement.Cover {
+	if standsIn {
+		return placement.NewCover(rp.view.Copies)
+	}
+	return placement.NewCover(rp.view.Copies, placeOf(rp.view.Home))
+}
+
+// hasTakers reports whether all copies could go to peers that have a disk, and have neither failed this bundle nor been slow with it.
+func (rp *Replication) hasTakers() bool {
+	cover := placement.NewCover(rp.view.Copies)
 	for _, peer := range slices.Concat(rp.view.Partners, rp.view.Neighbors) {
 		ailing := func(p *Push) bool { return p.Peer.Name == peer.Name && (p.slow && !p.Whole || p.SyncErr != nil) }
 		if !peer.Diskless && rp.failures[peer.Name].count == 0 && !slices.ContainsFunc(rp.pushes, ailing) {
-			domains[peer.Domain] = true
+			cover.Add(placeOf(peer))
 		}
 	}
-	return len(domains)
+	return cover.Suffices()
 }
 
 // isNamed is false of a peer that the leader no longer names, and so may not hear.
@@ -248,17 +260,17 @@ func (rp *Replication) isNamed(p *Push) bool {
 	return slices.ContainsFunc(rp.view.Partners, same) || slices.ContainsFunc(rp.view.Neighbors, same)
 }
 
-// sending reports whether a push has bytes to send, and fewer than want domains have had them all.
-func (rp *Replication) sending(want int) bool {
-	delivered, waiting := map[string]bool{}, false
+// sending reports whether a push has bytes to send, and the peers that have had them all do not complete the cover.
+func (rp *Replication) sending(delivered placement.Cover) bool {
+	waiting := false
 	for _, p := range rp.pushes {
 		if p.delivered {
-			delivered[p.Peer.Domain] = true
+			delivered.Add(placeOf(p.Peer))
 		} else if p.Err == nil && (p.Sent < rp.view.Ready || rp.view.Sealed) {
 			waiting = true
 		}
 	}
-	return waiting && len(delivered) < want
+	return waiting && !delivered.Suffices()
 }
 
 func (rp *Replication) start(peer *pb.Peer) {

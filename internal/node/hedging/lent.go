@@ -40,17 +40,16 @@ func (rp *Replication) lentCopies() (n int) {
 // stranded is Plan.Stranded.
 func (rp *Replication) stranded(standsIn bool) bool {
 	v := &rp.view
-	peers, want := v.Partners, v.Copies-1
+	peers, cover := v.Partners, rp.ownCover(standsIn)
 	if standsIn {
-		peers, want = slices.Concat(peers, v.Neighbors), want+1
+		peers = slices.Concat(peers, v.Neighbors)
 	}
-	domains := map[string]bool{}
 	for _, peer := range peers {
 		if rp.mayHold(peer) {
-			domains[peer.Domain] = true
+			cover.Add(placeOf(peer))
 		}
 	}
-	return len(domains) < want
+	return !cover.Suffices()
 }
 
 // mayHold reports whether a peer has a copy that counts, or has done nothing to suggest that it will not.

@@ -188,7 +188,7 @@ func TestAPartnerThatWasOutrunComesLastForAWhile(t *testing.T) {
 }
 
 func TestABundleWaitsInLineAndThenHoldsOthersOnlyWhileItSends(t *testing.T) {
-	v := View{Now: time.Unix(1e9, 0), Partners: []*pb.Peer{{Name: "b"}}, Copies: 2, Total: 100, Ready: 50, Behind: true}
+	v := View{Now: time.Unix(1e9, 0), Partners: []*pb.Peer{{Name: "b", Domain: "b"}}, Copies: 2, Total: 100, Ready: 50, Behind: true}
 	rp := New(NewHabits(), v)
 	plan := rp.Step(v)
 	assert.Empty(t, plan.Start)

@@ -13,7 +13,7 @@ import (
 
 // withPartner returns a replication, in two domains, whose partner has the whole bundle.
 func withPartner(t *testing.T, diskErr error) (*Replication, View, *Push) {
-	v := View{Now: time.Unix(1e9, 0), Partners: []*pb.Peer{{Name: "b", Domain: "other"}}, Neighbors: []*pb.Peer{{Name: "c", Domain: "own"}},
+	v := View{Now: time.Unix(1e9, 0), Home: &pb.Peer{Domain: "own"}, Partners: []*pb.Peer{{Name: "b", Domain: "other"}}, Neighbors: []*pb.Peer{{Name: "c", Domain: "own"}},
 		Copies: 2, Total: 1e9, Ready: 1e9, Sealed: true, Held: true, DiskErr: diskErr}
 	rp := New(NewHabits(), v)
 	start := rp.Step(v).Start

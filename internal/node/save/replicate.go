@@ -68,7 +68,7 @@ func (rp *replication) run(end func()) {
 func (d *Draft) view() hedging.View {
 	saver, at := d.saver, d.attempt
 	v := hedging.View{
-		Now: time.Now(), Node: saver.Name, Partners: saver.Orders.Partners, Neighbors: saver.Orders.Neighbors, Copies: int(saver.Copies()),
+		Now: time.Now(), Node: saver.Name, Home: saver.Orders.Home, Partners: saver.Orders.Partners, Neighbors: saver.Orders.Neighbors, Copies: int(saver.Copies()),
 		Saved: at.Saved(), Skipped: at.Skipped() || saver.Life.Err() != nil, Required: at.Required(),
 		Sealed: d.Sealed(), Held: saver.held.Has(d.ID()), Written: d.own.Written(),
 		Squeezed: saver.held.Pool.Squeezed(),

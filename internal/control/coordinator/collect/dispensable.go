@@ -88,9 +88,9 @@ func (co *Collector) Dispensable(item Item) (leave Dispensable, ok bool) {
 func (co *Collector) onDonor(item Item) bool {
 	switch it := item.(type) {
 	case Copy:
-		return it.Node.Donor()
+		return !it.Node.CopiesCount()
 	case Record:
-		return it.Node.Donor() && !it.Node.HasAnother(co.cat.Find(it.ID))
+		return !it.Node.CopiesCount() && !it.Node.HasAnother(co.cat.Find(it.ID))
 	}
 	return false
 }

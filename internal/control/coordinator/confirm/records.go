@@ -17,7 +17,7 @@ func (w *Confirmer) ShouldKeep(n *fleet.Node, k *pb.Checkpoint) bool {
 	stays := w.copies.IsLocal(k.Record.Id) || !w.copies.Retaining() && !w.cat.Inherited(k.Record.Id) // retention has not begun
 	// Until the store log has a reset, a later epoch would take the new job's record for the old one's newest.
 	wanted := k.Saved() && stays || !k.Saved() && k.Version <= w.confirmed && w.cat.Stored.ResetAt == w.cat.Next.ResetAt
-	return wanted && !k.Summarized() && !n.Donor() && !w.Unkept(k) && (w.roles.IsKeeper(n) || w.copies.Vouches(n, k))
+	return wanted && !k.Summarized() && n.TakesCopies() && !w.Unkept(k) && (w.roles.IsKeeper(n) || w.copies.Vouches(n, k))
 }
 
 // Unkept reports whether no node is given k's record until it is durable, since a later leader that found the record would take
@@ -63,13 +63,12 @@ func (w *Confirmer) AwaitsRecords() bool { return len(w.unrecorded) > 0 }
 // Recorded reports whether a commit record would outlive any one domain, and a
 // power cut unless no node has a disk.
 func (w *Confirmer) Recorded(k *pb.Checkpoint) bool {
-	domains, synced := make([]string, 0, 8), false
+	cover, synced := fleet.CoverOf(2), false
 	for n := range w.fleet.Keeping(k) {
-		if synced = synced || n.SyncsRecords(); !slices.Contains(domains, n.Domain()) {
-			domains = append(domains, n.Domain())
-		}
+		cover.Add(n.Place())
+		synced = synced || n.SyncsRecords()
 	}
-	return len(domains) >= 2 && (synced || !w.fleet.AnyDisk())
+	return cover.Suffices() && (synced || !w.fleet.AnyDisk())
 }
 
 // Vouched reports whether each node that has k's first bundle has its record too, so that no set of nodes has all of k without

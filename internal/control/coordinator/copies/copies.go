@@ -133,7 +133,7 @@ func (c *Copies) OwnHolders(b *pb.Bundle) []Held {
 	if !c.cat.HasDonors() {
 		return c.Holders(b)
 	}
-	return slices.DeleteFunc(slices.Clone(c.Holders(b)), func(h Held) bool { return h.Node.Donor() })
+	return slices.DeleteFunc(slices.Clone(c.Holders(b)), func(h Held) bool { return !h.Node.CopiesCount() })
 }
 
 // redundant reports whether b has good copies in enough domains, one of them
@@ -147,18 +147,16 @@ func (c *Copies) Safe(owner *fleet.Node, b *pb.Bundle) bool {
 
 // RedundantWith is redundant, with or without the copies that are lent. The owner may be nil.
 func (c *Copies) RedundantWith(b *pb.Bundle, owner *fleet.Node, lent bool) bool {
-	domains := make([]string, 0, 4)
+	cover := c.fleet.Cover()
 	synced, disk := false, owner != nil && !owner.Hello().Diskless
 	for _, h := range c.OwnHolders(b) {
 		if h.Lent && !lent || c.IsDamaged(b.Id, h.Node.Name()) {
 			continue
 		}
-		if !slices.Contains(domains, h.Node.Domain()) {
-			domains = append(domains, h.Node.Domain())
-		}
+		cover.Add(h.Node.Place())
 		synced, disk = synced || h.Synced, disk || !h.Node.Hello().Diskless
 	}
-	return len(domains) >= c.fleet.CopiesWanted() && (synced || !disk)
+	return cover.Suffices() && (synced || !disk)
 }
 
 // Written reports whether a bundle of k was written to the store, whatever has become of it.

@@ -75,7 +75,7 @@ func (c *Copies) waitingCopies(k *pb.Checkpoint) (load map[*fleet.Node]int, stra
 func (c *Copies) newestDrainers() (nodes []*fleet.Node) {
 	newest, seen := c.cat.Checkpoints[len(c.cat.Checkpoints)-1], map[*fleet.Node]bool{}
 	for _, b := range newest.Record.Bundles {
-		if n := c.fleet.Named(c.Drainer(newest, b)); n != nil && !seen[n] && n.Live() && n.Hello().Diskless && !n.Donor() {
+		if n := c.fleet.Named(c.Drainer(newest, b)); n != nil && !seen[n] && n.Live() && n.Hello().Diskless && n.TakesCopies() {
 			nodes, seen[n] = append(nodes, n), true
 		}
 	}

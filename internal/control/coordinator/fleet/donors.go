@@ -2,11 +2,11 @@ package fleet
 
 import "slices"
 
-// Donor reports whether the node is of an allocation that has handed the job over. Its copies and records can be read, and count for nothing else.
-func (n *Node) Donor() bool { return n.donor }
+// Donor reports whether the node has that role. Only this package and handover may ask.
+func (n *Node) Donor() bool { return n.role == Donor }
 
 // Outsider reports whether the node is a donor, or may be one that has yet to connect.
-func (n *Node) Outsider() bool { return n.donor || n.earlier && n.hello.Incarnation == 0 }
+func (n *Node) Outsider() bool { return n.Donor() || n.earlier && n.hello.Incarnation == 0 }
 
 // Heard is Live with the donors.
 func (f *Fleet) Heard() []*Node { return f.heard }
@@ -27,7 +27,7 @@ func (f *Fleet) ExpectNoOutsiders() {
 // DismissOutsiders ends the donors' sessions, and drops all outsiders from the roster. That is no loss, so no work pauses for it.
 func (f *Fleet) DismissOutsiders() {
 	for _, n := range f.heard {
-		if n.donor {
+		if n.Donor() {
 			delete(f.sessions, n.session)
 			n.session = 0
 		}

@@ -132,7 +132,7 @@ func (f *Fleet) countLive() {
 		if n.Live() {
 			f.heard = append(f.heard, n)
 		}
-		if n.Live() && !n.donor {
+		if n.Live() && !n.Donor() {
 			f.live = append(f.live, n)
 		}
 		f.keep = max(f.keep, int(n.hello.Settings.GetKeep()))

@@ -58,7 +58,7 @@ func (f *Fleet) admit() {
 	f.callRoll()
 	joining := false
 	for _, n := range f.all {
-		member := &pb.Member{Name: n.Name(), Domain: n.Domain(), Disk: n.hello.Disk, DiskStay: n.hello.DiskSite.GetStay(), Earlier: n.donor}
+		member := &pb.Member{Name: n.Name(), Domain: n.Domain(), Disk: n.hello.Disk, DiskStay: n.hello.DiskSite.GetStay(), Earlier: n.Donor()}
 		if n.joining && !f.cat.HasMember(member) {
 			change.Join = append(change.Join, member)
 		}

@@ -22,7 +22,7 @@ type Node struct {
 	lost      bool      // it went down since the last Step
 	unbroken  bool      // the same process reconnected before it was missed
 	earlier   bool      // it was a member of an earlier allocation
-	donor     bool
+	role      Role
 	downSince time.Time // as the catalog has it; zero unless it is listed as absent
 	prospect  prospect
 	inherited []*pb.Record

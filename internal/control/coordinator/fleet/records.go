@@ -50,7 +50,7 @@ func (f *Fleet) Keeping(k *pb.Checkpoint) iter.Seq[*Node] {
 
 func (f *Fleet) listKeeper(n *Node, ids []uint64) {
 	for _, id := range ids {
-		if !n.donor {
+		if n.CopiesCount() {
 			f.keepers[id] = append(f.keepers[id], n)
 		}
 	}

@@ -26,7 +26,7 @@ func (f *Fleet) callRoll() {
 	var came, went []*Node
 	for _, n := range f.all {
 		switch known := !n.downSince.IsZero(); {
-		case n.donor:
+		case n.Donor():
 		case n.Live() && known:
 			roll.Up, came, n.downSince = append(roll.Up, n.Name()), append(came, n), time.Time{}
 		case n.joining && !n.unbroken && settled:

@@ -68,5 +68,5 @@ func (f *Fleet) trustRoster() {
 // AllAnnouncedCame reports whether this leader has met as many nodes as --nodes says.
 func (f *Fleet) AllAnnouncedCame() bool {
 	size := int(f.term.Settings().Nodes)
-	return size > 0 && f.CountOf(f.cat.Members, func(n *Node) bool { return n.hello.Incarnation != 0 && !n.donor }) >= size
+	return size > 0 && f.CountOf(f.cat.Members, func(n *Node) bool { return n.hello.Incarnation != 0 && !n.Donor() }) >= size
 }

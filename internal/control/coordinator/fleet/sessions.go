@@ -29,7 +29,7 @@ func (f *Fleet) Connect(n *Node, session uint64, first *pb.Up, now time.Time) {
 	f.sessions[session], f.moved, n.lineage, n.prospect = n, true, first.Lineage, expected
 	n.picture, n.touchedCopies = changes.Picture{}, nil
 	n.receiver = nil
-	n.brought, n.donor = bring(first.Inherited), first.Hello.Allocation != f.cat.Stored.Allocation
+	n.brought, n.role = bring(first.Inherited), f.roleAtHello(first.Hello)
 }
 
 // InSession returns a session's node, or nil if it has ended.
@@ -38,7 +38,7 @@ func (f *Fleet) InSession(session uint64) *Node { return f.sessions[session] }
 // Hear takes in the next report of n's session, and returns how its lists have changed.
 func (f *Fleet) Hear(n *Node, up *pb.Up, now time.Time) *pb.UpChanges {
 	changed, report := n.picture.Take(up), cmp.Or(up.Report, &pb.Report{})
-	report.Holdings = n.picture.Holdings()
+	report.Holdings, n.role = n.picture.Holdings(), n.role.after(report)
 	n.up, n.reported = &pb.Up{Report: report, Records: n.picture.Records(), Unsynced: up.Unsynced, Fence: up.Fence, Confirm: up.Confirm, Paused: up.Paused, Notices: up.Notices}, now
 	f.unlistKeeper(n, changed.Records.GetRemoved())
 	f.listKeeper(n, changed.Records.GetAdded())

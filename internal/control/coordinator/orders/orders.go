@@ -91,7 +91,7 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fl
 	if n.Hello().Diskless && n.StateBytes() == 0 {
 		orders.LargestBundle, orders.StoreFails = each.LargestBundle, each.StoreFails
 	}
-	orders.Lossy = se.roles.AnyLossy()
+	orders.Lossy, orders.Home = se.roles.AnyLossy(), fleet.Receiver(n)
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
 	for _, p := range se.roles.Partners(n) {
 		if p.Live() {
@@ -121,7 +121,7 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fl
 func (se *Sender) runOrders(n *fleet.Node, r *pb.RunReport, shared *sharedOrders) *pb.RunOrders {
 	run := se.cat.Running()
 	var refusal error
-	if n.Donor() {
+	if !n.MayRun() {
 		refusal = errcode.New(errcode.Replaced, "the job has gone on in allocation %q; exit", se.cat.Stored.Allocation)
 	} else if run.GetId() != r.Id {
 		refusal = se.runs.Refusal(r.Id, r.Job, r.Size)

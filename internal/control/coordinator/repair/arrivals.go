@@ -27,7 +27,7 @@ func (re *Repairer) sizingDonors() (donors []*fleet.Node) {
 		return nil
 	}
 	for _, n := range re.fleet.Heard() {
-		if n.Donor() && n.MemoryRoom() > 0 {
+		if !n.TakesCopies() && n.MemoryRoom() > 0 {
 			donors = append(donors, n)
 		}
 	}

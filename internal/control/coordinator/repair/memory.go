@@ -42,7 +42,7 @@ func roomOf(n *fleet.Node) diskless.Room {
 func (re *Repairer) holderInMemory(b *pb.Bundle, vacancies diskless.Vacancies[*fleet.Node]) *fleet.Node {
 	holders := re.copies.OwnHolders(b)
 	n, full := vacancies.Take(cmp.Or(copies.PackedBytes(re.copies.Holders(b)), b.Bytes),
-		func(n *fleet.Node) bool { return !re.domainHas(n, b, holders) }, func(n *fleet.Node) bool { return re.tasks.Rested(n, pb.Task_FETCH, 1) })
+		func(n *fleet.Node) bool { return re.helps(n, b, holders) }, func(n *fleet.Node) bool { return re.tasks.Rested(n, pb.Task_FETCH, 1) })
 	if full && re.fleet.Domains() > 1 {
 		re.work.GiveUpSingleCopy()
 	}

@@ -27,17 +27,17 @@ func (ro *Roles) Place() {
 	ro.mesh()
 	sound := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), ro.fleet.LosesPackets)
 	ro.anyLossy = slices.ContainsFunc(ro.fleet.All(), ro.fleet.LosesPackets)
-	ro.lossy = ro.fleet.Domains() > 1 && fleet.CountDomains(sound) < 2
+	ro.lossy = ro.fleet.Domains() > 1 && !fleet.Apart(sound)
 
 	pool := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), func(n *fleet.Node) bool { return !n.SyncsRecords() })
 	var current []string
-	if fleet.CountDomains(pool) < 2 {
+	if !fleet.Apart(pool) {
 		if len(pool) > 0 {
 			current = append(current, pool[0].Name())
 		}
 		pool = ro.fleet.Live()
 	}
-	if well := ro.well(pool); fleet.CountDomains(well) >= 2 && (len(current) == 0 || !ro.fleet.Sick(ro.fleet.Named(current[0]))) {
+	if well := ro.well(pool); fleet.Apart(well) && (len(current) == 0 || !ro.fleet.Sick(ro.fleet.Named(current[0]))) {
 		pool = well
 	}
 	for _, n := range ro.fleet.All() {
@@ -85,7 +85,7 @@ func (ro *Roles) pair() {
 	ro.avoidCuts(nodes, partners)
 	// The sick keep those partners, and the others pair off without them.
 	unfit := func(n *fleet.Node) bool { return !ro.fleet.Standing(n).TakesCopies() }
-	if well := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), unfit); len(well) < len(nodes) && fleet.CountDomains(well) >= ro.fleet.CopiesWanted() {
+	if well := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), unfit); len(well) < len(nodes) && ro.fleet.Cover(well...).Suffices() {
 		nodes = slices.DeleteFunc(nodes, func(n placement.Node) bool { return unfit(ro.fleet.Named(n.Name)) })
 		maps.Copy(partners, placement.Partners(nodes, int(ro.term.Settings().Copies)))
 	}
@@ -141,7 +141,7 @@ func (ro *Roles) avoidCuts(nodes []placement.Node, partners map[string][]string)
 			reached := slices.DeleteFunc(slices.Clone(nodes), func(m placement.Node) bool { return slices.Contains(lost, m.Domain) })
 			plans[key] = placement.Partners(reached, int(ro.term.Settings().Copies))
 		}
-		if plan := plans[key][n.Name]; len(plan) > 0 && fleet.CountDomains(ro.lookup(plan)) >= ro.fleet.CopiesWanted()-1 {
+		if plan := plans[key][n.Name]; ro.fleet.Cover(ro.lookup(append(plan, n.Name))...).Suffices() {
 			partners[n.Name] = plan
 		}
 	}

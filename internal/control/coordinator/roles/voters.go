@@ -126,7 +126,7 @@ func (ro *Roles) seats() int {
 
 // electable returns the nodes that are well. It adds as few sick ones as give count voters, in enough domains to outlive any one.
 func (ro *Roles) electable(count int) []*fleet.Node {
-	nodes := ro.well(ro.fleet.Live())
+	nodes := slices.DeleteFunc(ro.well(ro.fleet.Live()), func(n *fleet.Node) bool { return !n.MayVote() })
 	sick := ro.sickCandidates()
 	for domains := fleet.CountDomains(nodes); domains < min(3, ro.fleet.Domains()); domains++ {
 		i := slices.IndexFunc(sick, func(n *fleet.Node) bool {
@@ -149,7 +149,7 @@ func (ro *Roles) sickCandidates() []*fleet.Node {
 		}
 	}
 	others := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), func(n *fleet.Node) bool { return slices.Contains(voting, n) })
-	return slices.DeleteFunc(append(voting, others...), func(n *fleet.Node) bool { return !ro.fleet.Sick(n) })
+	return slices.DeleteFunc(append(voting, others...), func(n *fleet.Node) bool { return !ro.fleet.Sick(n) || !n.MayVote() })
 }
 
 // Seated reports whether a voter's process is connected.

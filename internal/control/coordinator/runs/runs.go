@@ -91,7 +91,7 @@ func (ru *Runs) sightRuns() []*Sighting {
 	var others []*Sighting
 	byID := map[string]*Sighting{}
 	for _, n := range slices.Concat(ru.fleet.All(), ru.fleet.Departed()) {
-		if n.Donor() {
+		if !n.MayRun() {
 			continue
 		}
 		for _, r := range n.Up().GetReport().GetRuns() {

@@ -114,7 +114,7 @@ func (w *Work) drainer(k *pb.Checkpoint, b *pb.Bundle, rivals []*tasks.Task) *fl
 	}
 	for _, h := range w.copies.Holders(b) {
 		n := h.Node
-		if n.Domain() == crowd || arrived && n.Donor() || !w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].Node == n {
+		if n.Domain() == crowd || arrived && !n.ShouldDrain() || !w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].Node == n {
 			continue
 		} else if n.Name() == w.copies.Drainer(k, b) && !w.failedLately(n) {
 			return n
