@@ -83,6 +83,7 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.SortFlags = false
 	flags.IntVar(&c.Nodes, "nodes", c.Nodes, "nodes with ranks")
 	flags.IntVar(&c.RackSize, "rack-size", c.RackSize, "nodes in a failure domain")
+	flags.IntVar(&c.RowRacks, "row-racks", 0, "racks in each row, if the topology names rows")
 	flags.Var((*units.Size)(&c.State), "state", "one node's state")
 	flags.DurationVar(&c.Work, "work", c.Work, "the run's length with no checkpoints and no failures")
 	flags.DurationVar(&c.Interval, "interval", c.Interval, "work between checkpoints")

@@ -77,3 +77,12 @@ func (j Job) Lists() int64 {
 
 // Margin is what an agent leaves free under a limit that it shares with the ranks, so that they can grow until it has given memory back.
 func Margin(limit int64) int64 { return max(limit/128, min(limit/16, 64<<20)) * 3 / 2 }
+
+// MostHeld returns the bytes of each checkpoint, its own and others' together, that a node can hold with so much disk, or --memory if it has none.
+func (j Job) MostHeld(limit int64) int64 {
+	if !j.Diskless {
+		return limit / int64(j.Keep+Passing)
+	}
+	// It has the kept checkpoints, the new one, and half of that in the drain.
+	return int64(float64(max(0, limit-j.Aside())) / (float64(j.Keep) + 1.5) * max(1, j.Ratio))
+}

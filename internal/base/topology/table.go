@@ -25,25 +25,47 @@ var (
 // table reads the lines of one file. Alone, `n1,rack1 u10` is two hosts in the
 // domain u10, and only the other lines can show that it is a row with a third column.
 type table struct {
+	lines   []line
 	domains map[string]string // by host
 	commas  *regexp.Regexp    // the form of the lines that have any
+	slurm   bool              // some line is Slurm's
+	parsed  bool              // every line has been understood
+	tree    slurmTree
+}
+
+// read hands each host to found, with its location. The levels that a topology.conf has above that are then in t.tree.
+func (t *table) read(found func(host string, at Location)) error {
+	t.domains, t.tree.parents = map[string]string{}, map[string][]string{}
+	named := 0
+	for _, l := range t.lines {
+		hosts, domain, err := t.parse(l.text)
+		named += len(hosts)
+		if err := cmp.Or(err, CheckCount(named)); err != nil {
+			return fmt.Errorf("line %d: %w", l.number, err)
+		}
+		at := fromPath(domain)
+		for _, host := range hosts {
+			found(host, at)
+		}
+	}
+	t.parsed = true
+	return nil
 }
 
 // parse reads `HOSTLIST DOMAIN`, or a line of Slurm's topology.conf.
 func (t *table) parse(line string) (hosts []string, domain string, err error) {
 	if strings.Contains(line, "=") {
-		return parseSlurmLine(strings.ReplaceAll(line, `"`, ""))
+		t.slurm = true
+		return t.tree.parse(strings.ReplaceAll(line, `"`, ""))
 	}
-	if line = strings.Trim(line, ",; \t"); strings.Trim(line, `",; `) == "" {
-		return nil, "", nil
-	}
+	line = strings.Trim(line, ",; \t")
 	form := listing
 	if row.MatchString(line) {
 		form = row
 	}
 	match := form.FindStringSubmatch(line)
 	if match == nil || domainName(match[2]) == "" {
-		return nil, "", fmt.Errorf("%.80q is not two columns, a host list and a domain, such as `n[001-032],n040 rack1`: remove any other column, and quote a name with spaces", line)
+		return nil, "", fmt.Errorf("%.80q is not two columns, a host list and a domain, such as `n[001-032],n040 rack1`: give other columns a header such as `node,rack,row`, and quote a name with spaces", line)
 	}
 	if strings.ContainsAny(enclosed.ReplaceAllString(line, ""), ",;") {
 		if t.commas = cmp.Or(t.commas, form); form != t.commas {

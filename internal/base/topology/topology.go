@@ -1,13 +1,10 @@
-// Package topology finds a node's failure domain. It never guesses: two copies
+// Package topology finds a node's failure domains. It never guesses: two copies
 // in what is really one rack would not survive that rack.
 package topology
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -15,99 +12,134 @@ import (
 	"halyard.example/kedge/internal/base/vfs"
 )
 
-// Domain returns node's domain: from flagValue, else from topologyFile, else
-// from Slurm's environment. It is in lower case, so that Rack1 and rack1 are one domain.
-func Domain(node, flagValue, topologyFile string) (string, error) {
+// Location is where a node stands. Its names are in lower case, so that Rack1 and rack1 are one domain.
+type Location struct {
+	Rack   string
+	Within []string // the wider domains, such as a hall and a row, from the widest down
+}
+
+// String names the rack, and then the wider domains.
+func (at Location) String() string {
+	text := at.Rack
+	for _, domain := range slices.Backward(at.Within) {
+		text += ", in " + domain
+	}
+	return text
+}
+
+// Locate returns node's location: from flagValue, else from topologyFile, else from Slurm's environment.
+func Locate(node, flagValue, topologyFile string) (Location, error) {
 	if domain := domainName(flagValue); domain != "" {
-		return domain, nil
+		return fromPath(domain), nil
 	}
 	if topologyFile != "" {
-		domain, err := fromFile(node, topologyFile)
+		at, err := fromFile(node, topologyFile)
 		if err != nil {
-			return "", errcode.New(errcode.Invalid, "topology file %s: %w", topologyFile, err)
+			return Location{}, errcode.New(errcode.Invalid, "topology file %s: %w", topologyFile, err)
 		}
-		return domain, nil
+		return at, nil
 	}
-	if domain := fromSlurm(os.Getenv("SLURM_TOPOLOGY_ADDR"), os.Getenv("SLURM_TOPOLOGY_ADDR_PATTERN")); domain != "" {
-		return strings.ToLower(domain), nil
+	if at := fromSlurm(os.Getenv("SLURM_TOPOLOGY_ADDR"), os.Getenv("SLURM_TOPOLOGY_ADDR_PATTERN")); at.Rack != "" {
+		return at, nil
 	}
-	return "", errcode.New(errcode.Invalid, "the failure domain of %s is unknown: give --domain RACK, or --topology FILE with lines such as `n[001-032] rack1` or Slurm's topology.conf, or run under Slurm with a tree or block topology", node)
+	return Location{}, errcode.New(errcode.Invalid, "the failure domain of %s is unknown: give --domain RACK, or --topology FILE with lines such as `n[001-032] rack1` or Slurm's topology.conf, or run under Slurm with a tree or block topology", node)
 }
 
-// fromSlurm returns the switch or block nearest to the node. The address reads
-// top.leaf.node, with empty parts for missing levels; the node's name may hold dots.
-func fromSlurm(address, pattern string) string {
-	names, kinds := strings.Split(address, "."), strings.Split(pattern, ".")
-	if len(names) < len(kinds) {
-		return ""
-	}
-	for i, kind := range slices.Backward(kinds) {
-		if (kind == "switch" || kind == "block") && names[i] != "" {
-			return names[i]
-		}
-	}
-	return ""
+// Domain is Locate for a caller that needs only the rack.
+func Domain(node, flagValue, topologyFile string) (string, error) {
+	at, err := Locate(node, flagValue, topologyFile)
+	return at.Rack, err
 }
 
-func fromFile(node, path string) (string, error) {
-	data, err := vfs.ReadText(path, vfs.MaxSettings)
-	if err != nil {
-		return "", err
+// fromPath reads hall/row/rack. Each domain is named by its whole path, since every row may have a rack 1.
+func fromPath(path string) Location {
+	at := Location{Rack: path}
+	for i, r := range path {
+		if wider := strings.TrimRight(path[:i], "/ "); r == '/' && wider != "" && strings.Trim(path[i:], "/ ") != "" {
+			at.Within = append(at.Within, wider)
+		}
 	}
-	node = strings.ToLower(node)
-	short, _, _ := strings.Cut(node, ".")
-	var exact, loose []string
-	lines := table{domains: map[string]string{}}
-	text := strings.ToLower(Text(data))
-	var line string
-	var named int
-	for i, part := range strings.Split(text+"\n", "\n") {
+	at.Within = slices.Compact(at.Within)
+	return at
+}
+
+// line is one that is not empty, without its comment, and with those that continue it.
+type line struct {
+	number int
+	text   string
+}
+
+func linesOf(data []byte) (lines []line) {
+	var text string
+	for i, part := range strings.Split(strings.ToLower(Text(data))+"\n", "\n") {
 		part, _, _ = strings.Cut(part, "#")
-		part, continued := strings.CutSuffix(strings.TrimSpace(part), `\`)
-		if line += part; continued {
+		part, continued := strings.CutSuffix(strings.TrimRight(part, " \t"), `\`)
+		if text != "" {
+			part = strings.TrimSpace(part)
+		}
+		if text += part; continued {
 			continue
 		}
-		hosts, domain, err := lines.parse(line)
-		named += len(hosts)
-		if err := cmp.Or(err, CheckCount(named)); err != nil {
-			return "", fmt.Errorf("line %d: %w", i+1, err)
+		if strings.Trim(text, "\",; \t") != "" {
+			lines = append(lines, line{i + 1, text})
 		}
-		line = ""
-		for _, host := range hosts {
-			if host == node {
-				exact = append(exact, domain)
-			} else if host == short || strings.HasPrefix(host, node+".") {
-				loose = append(loose, domain)
-			}
+		text = ""
+	}
+	return lines
+}
+
+func fromFile(node, path string) (Location, error) {
+	data, err := vfs.ReadText(path, vfs.MaxSettings)
+	if err != nil {
+		return Location{}, err
+	}
+	node, lines := strings.ToLower(node), linesOf(data)
+	s := headed(lines)
+	if s != nil && !s.plain() {
+		return find(node, s.read)
+	}
+	t := &table{lines: lines}
+	at, err := find(node, t.read)
+	if err == nil {
+		at.Within = append(t.tree.within(at.Rack), at.Within...)
+		return at, nil
+	}
+	if s == nil && !t.slurm && !t.parsed {
+		s = headless(lines)
+	}
+	if s != nil {
+		return find(node, s.read)
+	}
+	return Location{}, err
+}
+
+// find picks a node's location from all that a file has.
+func find(node string, read func(found func(host string, at Location)) error) (Location, error) {
+	short, _, _ := strings.Cut(node, ".")
+	var exact, loose []Location
+	err := read(func(host string, at Location) {
+		if host == node {
+			exact = append(exact, at)
+		} else if host == short || strings.HasPrefix(host, node+".") {
+			loose = append(loose, at)
 		}
+	})
+	if err != nil {
+		return Location{}, err
 	}
 	if exact == nil {
 		exact = loose
 	}
-	slices.Sort(exact)
-	switch exact = slices.Compact(exact); len(exact) {
+	var racks []string
+	for _, at := range exact {
+		racks = append(racks, at.Rack)
+	}
+	slices.Sort(racks)
+	switch racks = slices.Compact(racks); len(racks) {
 	case 0:
-		return "", fmt.Errorf("%s is not listed: add a line such as `%s rack1`, or give --domain", node, node)
+		return Location{}, fmt.Errorf("%s is not listed: add a line such as `%s rack1`, or give --domain", node, node)
 	case 1:
 		return exact[0], nil
 	}
-	return "", fmt.Errorf("%s is in %s: list it in one domain only, or give --domain", node, strings.Join(exact, " and "))
+	return Location{}, fmt.Errorf("%s is in %s: list it in one domain only, or give --domain", node, strings.Join(racks, " and "))
 }
-
-// parseSlurmLine returns no hosts for an upper switch or a setting such as BlockSizes.
-func parseSlurmLine(line string) (hosts []string, domain string, err error) {
-	values := map[string]string{}
-	keys := slurmKey.FindAllStringSubmatchIndex(line, -1)
-	for _, key := range slices.Backward(keys) {
-		values[line[key[2]:key[3]]] = strings.Trim(line[key[1]:], ", \t")
-		line = line[:key[0]]
-	}
-	domain = cmp.Or(values["switchname"], values["blockname"])
-	if domain == "" && values["nodes"] != "" {
-		return nil, "", errors.New("a line with Nodes= needs SwitchName= or BlockName=")
-	}
-	hosts, err = Expand(values["nodes"])
-	return hosts, domain, err
-}
-
-var slurmKey = regexp.MustCompile(`(\w+)\s*=`)

@@ -76,6 +76,9 @@ func (r *Route) Measure(raw, packed int64) {
 	}
 }
 
+// Ratio returns by how much the state compresses, or 0 if that has not been measured.
+func (r *Route) Ratio() float64 { return r.ratio }
+
 // Judge chooses the mode, and reports whether it has changed.
 func (r *Route) Judge(job Job, nodes []Node) (changed bool) {
 	share := func(n Node) sizing.Job {

@@ -33,6 +33,8 @@ type Summary struct {
 	Domain Risk `json:"if_a_domain_dies"`
 	All    Risk `json:"if_all_nodes_die"`
 
+	Survival *Survival `json:"newest_survives"`
+
 	BundlesShort   uint32 `json:"bundles_short"`
 	Lost           int    `json:"lost_checkpoints"`
 	PinsStranded   int    `json:"pins_stranded"`    // lost, or out of reach
@@ -97,7 +99,7 @@ func Summarize(s *pb.Status) *Summary {
 	}
 	m.addDrain(s)
 	m.addRuntime(s.Timesheet)
-	m.Handover = handover(s)
+	m.Handover, m.Survival = handover(s), survival(s.Survival)
 	m.addNodes(s)
 	m.addSkips(s)
 	m.Suspects, m.Workplaces = suspects(s), workplaces(s)

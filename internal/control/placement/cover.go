@@ -55,6 +55,9 @@ func (c Cover) Lacks() int {
 	return max(1, c.copies-c.count)
 }
 
+// Racks counts those of the holders, up to the most copies that there can be.
+func (c Cover) Racks() int { return c.count }
+
 // Suffices reports whether the holders are far enough apart.
 func (c Cover) Suffices() bool { return c.Lacks() == 0 }
 

@@ -128,7 +128,7 @@ func (g group) plan(owners []*member, others int, weight func(*member) float64, 
 		}
 	}
 	for _, d := range g.domains {
-		peak = max(peak, d.receive())
+		peak = max(peak, d.receive(weight))
 	}
 	return peak
 }
@@ -159,35 +159,45 @@ func (g group) setQuotas(others int) {
 	for _, d := range g.domains {
 		total += d.unsent
 	}
-	low, high := 0.0, total
-	for range 50 {
-		level, sum := (low+high)/2, 0.0
+	raiseLevel(total, func(level float64) bool {
+		sum := 0.0
 		for _, d := range g.domains {
 			d.quota = min(max(level*float64(len(d.members))-d.unsent, 0), total-d.unsent)
 			sum += d.quota
 		}
-		if sum < total*float64(others) {
-			low = level
-		} else {
+		return sum >= total*float64(others)
+	})
+}
+
+// raiseLevel tries levels up to high. The last is the least that is enough.
+func raiseLevel(high float64, enough func(level float64) bool) {
+	low := 0.0
+	for range 50 {
+		if level := (low + high) / 2; enough(level) {
 			high = level
+		} else {
+			low = level
 		}
 	}
 }
 
-// receive gives each incoming bundle to the lightest member. Between two racks
+// receive gives each incoming bundle to the lightest member of a rack. Between two racks
 // this pairs the largest with the smallest, both ways. It returns the highest load.
-func (d *domain) receive() (peak float64) {
-	members := &queue[*member]{items: slices.Clone(d.members), less: lighter}
-	heap.Init(members)
-	for _, owner := range d.incoming {
-		holder := members.items[0]
-		if owner.size == 0 {
-			// A spare may get ranks before the next plan, so spares must not all pick one node.
-			holder = d.members[owner.position()%len(d.members)]
+func (d *domain) receive(weight func(*member) float64) (peak float64) {
+	for i, incoming := range d.shareOut(weight) {
+		rack := d.racks[i]
+		members := &queue[*member]{items: slices.Clone(rack), less: lighter}
+		heap.Init(members)
+		for _, owner := range incoming {
+			holder := members.items[0]
+			if owner.size == 0 {
+				// A spare may get ranks before the next plan, so spares must not all pick one node.
+				holder = rack[owner.position()%len(rack)]
+			}
+			owner.holders = append(owner.holders, holder)
+			holder.load += owner.size
+			heap.Fix(members, 0)
 		}
-		owner.holders = append(owner.holders, holder)
-		holder.load += owner.size
-		heap.Fix(members, 0)
 	}
 	for _, m := range d.members {
 		peak = max(peak, m.load)

@@ -12,7 +12,7 @@ const (
 // Mesh returns for each node the few with which it exchanges soundings. They are in other domains
 // if there are any, and a domain's nodes together reach as many others as they can.
 func Mesh(nodes []Node) map[string][]string {
-	domains, _ := arrange(nodes, 0)
+	domains, _ := arrange(nodes, 0, (*Node).rackName)
 	mesh := make(map[string][]string, len(nodes))
 	link := func(a, b string) {
 		if a != b && len(mesh[a]) < mostPeers && len(mesh[b]) < mostPeers && !slices.Contains(mesh[a], b) {

@@ -15,16 +15,19 @@ type member struct {
 	*Node
 	domain  *domain
 	index   int     // in domain.members
+	rack    int     // in domain.racks
 	size    float64 // Bytes, or 1 if no node has any
 	load    float64 // size, plus the copies that it holds
 	holders []*member
 }
 
+// domain is a zone, or a rack that is in none.
 type domain struct {
 	name    string
 	hash    uint64
-	members []*member // by name
-	start   int       // of its members in the ring
+	members []*member // by rack and name
+	racks   [][]*member
+	start   int // of its members in the ring
 	size    float64
 	workers int
 
@@ -35,20 +38,28 @@ type domain struct {
 }
 
 // Partners returns, for each node, the nodes that should hold its copies, best
-// first and never in its own domain. The first copies-1 are in distinct domains
-// if there are enough, and up to two more follow for hedging. A diskless node's
-// first partner has a disk if any node outside its domain has one.
+// first and never in its own rack. The first copies-1 complete a Cover if that can be
+// done, and up to two more follow for hedging, in other zones. A diskless node's
+// first partner has a disk if any node outside its zone has one.
 //
 // Domains form small closed groups, pairs where sizes allow, so that two dead
 // domains rarely share a bundle and a change in one group leaves the others alone.
 func Partners(nodes []Node, copies int) map[string][]string {
 	copies = max(copies, 2)
-	domains, ring := arrange(nodes, copies-1+hedges)
-	if others := min(copies, len(domains)) - 1; others > 0 {
+	domains, ring := arrange(nodes, copies-1+hedges, (*Node).zoneName)
+	nested := slices.ContainsFunc(domains, func(d *domain) bool { return len(d.racks) > 1 })
+	others := min(copies, len(domains)) - 1
+	if nested && slices.ContainsFunc(domains, func(d *domain) bool { return len(d.members)*copies > len(ring) }) {
+		others = min(others, 1) // a third zone would have more than its share, and a third rack is enough
+	}
+	if others > 0 {
 		for _, g := range groups(domains, others) {
 			g.assign(others)
 		}
 		ensureDisks(domains, ring)
+	}
+	for have := others + 1; nested && have < copies; have++ {
+		addRack(ring, domains)
 	}
 	partners := make(map[string][]string, len(ring))
 	names := make([]string, 0, len(ring)*(copies-1+hedges))
@@ -64,16 +75,17 @@ func Partners(nodes []Node, copies int) map[string][]string {
 }
 
 // arrange orders domains by hash, and lays their members end to end in a ring.
-func arrange(nodes []Node, holders int) (domains []*domain, ring []*member) {
+func arrange(nodes []Node, holders int, domainOf func(*Node) string) (domains []*domain, ring []*member) {
 	sized := slices.ContainsFunc(nodes, func(n Node) bool { return n.Bytes > 0 })
 	byName := map[string]*domain{}
 	members, slots := make([]member, len(nodes)), make([]*member, len(nodes)*holders)
 	for i := range nodes {
 		node := &nodes[i]
-		d := byName[node.Domain]
+		name := domainOf(node)
+		d := byName[name]
 		if d == nil {
-			d = &domain{name: node.Domain, hash: xxh3.HashString(node.Domain)}
-			byName[node.Domain] = d
+			d = &domain{name: name, hash: xxh3.HashString(name)}
+			byName[name] = d
 			domains = append(domains, d)
 		}
 		members[i] = member{Node: node, domain: d, size: 1, holders: slots[i*holders:][:0:holders]}
@@ -85,7 +97,15 @@ func arrange(nodes []Node, holders int) (domains []*domain, ring []*member) {
 	slices.SortFunc(domains, func(a, b *domain) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.name, b.name)) })
 	ring = make([]*member, 0, len(nodes))
 	for _, d := range domains {
-		slices.SortFunc(d.members, func(a, b *member) int { return strings.Compare(a.Name, b.Name) })
+		slices.SortFunc(d.members, func(a, b *member) int {
+			return cmp.Or(strings.Compare(a.Domain, b.Domain), strings.Compare(a.Name, b.Name))
+		})
+		d.racks = d.splitRacks()
+		for i, rack := range d.racks {
+			for _, m := range rack {
+				m.rack = i
+			}
+		}
 		for i, m := range d.members {
 			m.index = i
 			d.size += m.size
@@ -153,6 +173,9 @@ func (m *member) addHedges(ring []*member, want int) {
 			next = m.stranger(ring)
 		}
 		if next == nil {
+			next = m.inFurtherRack()
+		}
+		if next == nil {
 			next = m.neighbour()
 		}
 		if next == nil {
@@ -174,7 +197,7 @@ func (m *member) neighbour() *member {
 	}
 	for _, holder := range slices.SortedStableFunc(slices.Values(m.holders), func(a, b *member) int { return company(a) - company(b) }) {
 		peers := holder.domain.members
-		for step := 1; step < len(peers); step++ {
+		for step := 1; step < len(peers) && holder.domain != m.domain; step++ {
 			if peer := peers[(holder.index+step)%len(peers)]; !slices.Contains(m.holders, peer) {
 				return peer
 			}

@@ -11,13 +11,17 @@ import (
 // Node is a live node. Names are unique.
 type Node struct {
 	Name     string
-	Domain   string
-	Bytes    int64 // its own state; 0 for a spare
+	Domain   string // its rack
+	Zone     string // see Place
+	Bytes    int64  // its own state; 0 for a spare
 	Diskless bool
 }
 
-// Spread returns n names, or all if there are fewer, as evenly spread over
-// domains as can be. Within that it keeps as many of current as it can, earlier
+func (n *Node) rackName() string { return n.Domain }
+func (n *Node) zoneName() string { return cmp.Or(n.Zone, n.Domain) }
+
+// Spread returns n names, or all if there are fewer, as evenly spread over zones, and then
+// over racks, as can be. Within that it keeps as many of current as it can, earlier
 // ones first, and then prefers nodes with a disk.
 func Spread(nodes []Node, current []string, n int) []string {
 	return spread(nodes, current, n, func(Node) bool { return false })
@@ -38,18 +42,20 @@ func spread(nodes []Node, current []string, n int, shunned func(Node) bool) []st
 	slices.SortFunc(nodes, func(a, b Node) int {
 		return cmp.Or(falseFirst(shunned(a), shunned(b)), seniority[b.Name]-seniority[a.Name], falseFirst(a.Diskless, b.Diskless), cmp.Compare(a.Name, b.Name))
 	})
-	// Round r holds each domain's r-th choice.
-	var rounds [][]string
-	taken := map[string]int{}
-	for _, node := range nodes {
-		r := taken[node.Domain]
-		taken[node.Domain]++
-		if r == len(rounds) {
-			rounds = append(rounds, nil)
+	var chosen []string
+	inZone, inRack := map[string]int{}, map[string]int{}
+	for len(chosen) < n && len(nodes) > 0 {
+		best, least := 0, [2]int{n, n}
+		for i := 0; i < len(nodes) && least != [2]int{}; i++ {
+			if company := [2]int{inZone[nodes[i].zoneName()], inRack[nodes[i].Domain]}; slices.Compare(company[:], least[:]) < 0 {
+				best, least = i, company
+			}
 		}
-		rounds[r] = append(rounds[r], node.Name)
+		inZone[nodes[best].zoneName()]++
+		inRack[nodes[best].Domain]++
+		chosen, nodes = append(chosen, nodes[best].Name), slices.Delete(nodes, best, best+1)
 	}
-	return slices.Concat(rounds...)[:max(0, min(n, len(nodes)))]
+	return chosen
 }
 
 // Spare picks the spare to take over from dead; all holds the live nodes. It

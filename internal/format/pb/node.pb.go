@@ -209,6 +209,7 @@ type Hello struct {
 	PlainWire      bool                   `protobuf:"varint,11,opt,name=plain_wire,json=plainWire,proto3" json:"plain_wire,omitempty"` // copies cross the network unencrypted
 	Disk           uint64                 `protobuf:"fixed64,12,opt,name=disk,proto3" json:"disk,omitempty"`                           // random, and the same for as long as the node keeps what it was told to
 	DiskSite       *DiskSite              `protobuf:"bytes,13,opt,name=disk_site,json=diskSite,proto3" json:"disk_site,omitempty"`
+	Within         []string               `protobuf:"bytes,240,rep,name=within,proto3" json:"within,omitempty"`      // the wider domains around its own, from the widest down
 	Tethered       bool                   `protobuf:"varint,170,opt,name=tethered,proto3" json:"tethered,omitempty"` // it ends with the `kedge run` that started it
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -331,6 +332,13 @@ func (x *Hello) GetDisk() uint64 {
 func (x *Hello) GetDiskSite() *DiskSite {
 	if x != nil {
 		return x.DiskSite
+	}
+	return nil
+}
+
+func (x *Hello) GetWithin() []string {
+	if x != nil {
+		return x.Within
 	}
 	return nil
 }
@@ -2018,8 +2026,8 @@ func (x *Workplace) GetCores() string {
 type Orders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*RunOrders           `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"` // one for each active run in the Report that the leader has judged
-	// Holders for new bundles, best first, none in this node's domain. The first
-	// copies-1 are in distinct domains where there are enough; the rest are for hedging.
+	// Holders for new bundles, best first, none in this node's rack. The first
+	// copies-1 complete a placement.Cover where that can be done; the rest are for hedging.
 	Partners     []*Peer  `protobuf:"bytes,2,rep,name=partners,proto3" json:"partners,omitempty"`
 	Home         *Peer    `protobuf:"bytes,240,opt,name=home,proto3" json:"home,omitempty"` // this node, as others get it for a partner
 	Copies       uint32   `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
@@ -2289,6 +2297,7 @@ type Peer struct {
 	InMemory      bool                   `protobuf:"varint,5,opt,name=in_memory,json=inMemory,proto3" json:"in_memory,omitempty"` // in a Source: the copy is in its memory
 	Disk          uint64                 `protobuf:"fixed64,6,opt,name=disk,proto3" json:"disk,omitempty"`                        // these two only of a partner or a neighbor
 	DiskSite      *DiskSite              `protobuf:"bytes,7,opt,name=disk_site,json=diskSite,proto3" json:"disk_site,omitempty"`
+	Zone          string                 `protobuf:"bytes,240,opt,name=zone,proto3" json:"zone,omitempty"` // likewise; see placement.Place
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2370,6 +2379,13 @@ func (x *Peer) GetDiskSite() *DiskSite {
 		return x.DiskSite
 	}
 	return nil
+}
+
+func (x *Peer) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type RunOrders struct {
@@ -3063,7 +3079,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x05kedge\x1a\rendings.proto\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\xb4\x03\n" +
+	"node.proto\x12\x05kedge\x1a\rendings.proto\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\xcd\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12 \n" +
@@ -3081,7 +3097,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"plain_wire\x18\v \x01(\bR\tplainWire\x12\x12\n" +
 	"\x04disk\x18\f \x01(\x06R\x04disk\x12,\n" +
-	"\tdisk_site\x18\r \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\x12\x1b\n" +
+	"\tdisk_site\x18\r \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\x12\x17\n" +
+	"\x06within\x18\xf0\x01 \x03(\tR\x06within\x12\x1b\n" +
 	"\btethered\x18\xaa\x01 \x01(\bR\btethered\"H\n" +
 	"\bDiskSite\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
@@ -3293,7 +3310,7 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"room_comes\x18\" \x01(\bR\troomComes\x12\x1b\n" +
 	"\tpast_disk\x18  \x01(\bR\bpastDisk\x12&\n" +
-	"\asounded\x18\x8c\x01 \x03(\v2\v.kedge.PeerR\asoundedJ\x04\b\x0e\x10\x0f\"\xd0\x01\n" +
+	"\asounded\x18\x8c\x01 \x03(\v2\v.kedge.PeerR\asoundedJ\x04\b\x0e\x10\x0f\"\xe5\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +
@@ -3301,7 +3318,8 @@ const file_node_proto_rawDesc = "" +
 	"\bdiskless\x18\x04 \x01(\bR\bdiskless\x12\x1b\n" +
 	"\tin_memory\x18\x05 \x01(\bR\binMemory\x12\x12\n" +
 	"\x04disk\x18\x06 \x01(\x06R\x04disk\x12,\n" +
-	"\tdisk_site\x18\a \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\"\xa1\x03\n" +
+	"\tdisk_site\x18\a \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\x12\x13\n" +
+	"\x04zone\x18\xf0\x01 \x01(\tR\x04zone\"\xa1\x03\n" +
 	"\tRunOrders\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +

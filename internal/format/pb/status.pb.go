@@ -64,6 +64,7 @@ type Status struct {
 	EpochNonce      uint64                 `protobuf:"fixed64,92,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`                    // tells two epochs of one number apart, as after a backup is put back
 	RollingBack     bool                   `protobuf:"varint,90,opt,name=rolling_back,json=rollingBack,proto3" json:"rolling_back,omitempty"`                  // a rollback has yet to take effect, and no restore begins before then
 	PatrolWaitMs    int64                  `protobuf:"varint,100,opt,name=patrol_wait_ms,json=patrolWaitMs,proto3" json:"patrol_wait_ms,omitempty"`            // for this long, the leader has been looking for the same few kept files
+	Survival        *Survival              `protobuf:"bytes,240,opt,name=survival,proto3" json:"survival,omitempty"`                                           // of the checkpoint that a restore would take, if there is one
 	MemoryNote      string                 `protobuf:"bytes,130,opt,name=memory_note,json=memoryNote,proto3" json:"memory_note,omitempty"`                     // why diskless nodes cannot save every call in two domains, and what that costs
 	MemoryMode      *uint32                `protobuf:"varint,131,opt,name=memory_mode,json=memoryMode,proto3,oneof" json:"memory_mode,omitempty"`              // a need.Mode; unset until this leader has chosen one
 	Timesheet       *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                                         // unset until a run has begun
@@ -382,6 +383,13 @@ func (x *Status) GetPatrolWaitMs() int64 {
 		return x.PatrolWaitMs
 	}
 	return 0
+}
+
+func (x *Status) GetSurvival() *Survival {
+	if x != nil {
+		return x.Survival
+	}
+	return nil
 }
 
 func (x *Status) GetMemoryNote() string {
@@ -831,6 +839,83 @@ func (x *Left) GetNodes() []string {
 	return nil
 }
 
+// Survival is which losses a checkpoint would outlive, as its copies lie now.
+type Survival struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Racks         uint32                 `protobuf:"varint,2,opt,name=racks,proto3" json:"racks,omitempty"`                       // any so many at once
+	Domains       []string               `protobuf:"bytes,3,rep,name=domains,proto3" json:"domains,omitempty"`                    // any one of these, which are wider than a rack; those inside them are not listed
+	Fatal         []string               `protobuf:"bytes,4,rep,name=fatal,proto3" json:"fatal,omitempty"`                        // wider domains that have every copy of some part, though not every node
+	AllNodes      bool                   `protobuf:"varint,5,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"` // it is durable
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survival) Reset() {
+	*x = Survival{}
+	mi := &file_status_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survival) ProtoMessage() {}
+
+func (x *Survival) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survival.ProtoReflect.Descriptor instead.
+func (*Survival) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Survival) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Survival) GetRacks() uint32 {
+	if x != nil {
+		return x.Racks
+	}
+	return 0
+}
+
+func (x *Survival) GetDomains() []string {
+	if x != nil {
+		return x.Domains
+	}
+	return nil
+}
+
+func (x *Survival) GetFatal() []string {
+	if x != nil {
+		return x.Fatal
+	}
+	return nil
+}
+
+func (x *Survival) GetAllNodes() bool {
+	if x != nil {
+		return x.AllNodes
+	}
+	return false
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"` // only name and domain for a node that this leader has not met
@@ -863,7 +948,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +960,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +973,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{5}
+	return file_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetHello() *Hello {
@@ -1084,7 +1169,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1181,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1194,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{6}
+	return file_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunStatus) GetId() string {
@@ -1248,7 +1333,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1345,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1358,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{7}
+	return file_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DrainStatus) GetId() uint64 {
@@ -1356,7 +1441,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1453,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1466,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{8}
+	return file_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Totals) GetSinceUnixMs() int64 {
@@ -1465,7 +1550,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1562,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1575,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{9}
+	return file_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Event) GetSerial() uint64 {
@@ -1603,7 +1688,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\x8d\x0f\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xbb\x0f\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1653,7 +1738,8 @@ const file_status_proto_rawDesc = "" +
 	"\vepoch_nonce\x18\\ \x01(\x06R\n" +
 	"epochNonce\x12!\n" +
 	"\frolling_back\x18Z \x01(\bR\vrollingBack\x12$\n" +
-	"\x0epatrol_wait_ms\x18d \x01(\x03R\fpatrolWaitMs\x12 \n" +
+	"\x0epatrol_wait_ms\x18d \x01(\x03R\fpatrolWaitMs\x12,\n" +
+	"\bsurvival\x18\xf0\x01 \x01(\v2\x0f.kedge.SurvivalR\bsurvival\x12 \n" +
 	"\vmemory_note\x18\x82\x01 \x01(\tR\n" +
 	"memoryNote\x12%\n" +
 	"\vmemory_mode\x18\x83\x01 \x01(\rH\x00R\n" +
@@ -1710,7 +1796,13 @@ const file_status_proto_rawDesc = "" +
 	"\x04Left\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"\xfa\x05\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"}\n" +
+	"\bSurvival\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05racks\x18\x02 \x01(\rR\x05racks\x12\x18\n" +
+	"\adomains\x18\x03 \x03(\tR\adomains\x12\x14\n" +
+	"\x05fatal\x18\x04 \x03(\tR\x05fatal\x12\x1b\n" +
+	"\tall_nodes\x18\x05 \x01(\bR\ballNodes\"\xfa\x05\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -1821,66 +1913,68 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_status_proto_goTypes = []any{
 	(*Status)(nil),         // 0: kedge.Status
 	(*Successor)(nil),      // 1: kedge.Successor
 	(*HandoverStatus)(nil), // 2: kedge.HandoverStatus
 	(*Notice)(nil),         // 3: kedge.Notice
 	(*Left)(nil),           // 4: kedge.Left
-	(*NodeStatus)(nil),     // 5: kedge.NodeStatus
-	(*RunStatus)(nil),      // 6: kedge.RunStatus
-	(*DrainStatus)(nil),    // 7: kedge.DrainStatus
-	(*Totals)(nil),         // 8: kedge.Totals
-	(*Event)(nil),          // 9: kedge.Event
-	nil,                    // 10: kedge.Totals.SkipsEntry
-	(*CheckpointInfo)(nil), // 11: kedge.CheckpointInfo
-	(*Settings)(nil),       // 12: kedge.Settings
-	(*MissedPin)(nil),      // 13: kedge.MissedPin
-	(*LastCall)(nil),       // 14: kedge.LastCall
-	(*Timesheet)(nil),      // 15: kedge.Timesheet
-	(*Hello)(nil),          // 16: kedge.Hello
-	(*Outcome)(nil),        // 17: kedge.Outcome
-	(*Usage)(nil),          // 18: kedge.Usage
-	(*Span)(nil),           // 19: kedge.Span
-	(*ModeCount)(nil),      // 20: kedge.ModeCount
-	(*Misfit)(nil),         // 21: kedge.Misfit
-	(*Signals)(nil),        // 22: kedge.Signals
-	(*Endings)(nil),        // 23: kedge.Endings
-	(*TierBytes)(nil),      // 24: kedge.TierBytes
+	(*Survival)(nil),       // 5: kedge.Survival
+	(*NodeStatus)(nil),     // 6: kedge.NodeStatus
+	(*RunStatus)(nil),      // 7: kedge.RunStatus
+	(*DrainStatus)(nil),    // 8: kedge.DrainStatus
+	(*Totals)(nil),         // 9: kedge.Totals
+	(*Event)(nil),          // 10: kedge.Event
+	nil,                    // 11: kedge.Totals.SkipsEntry
+	(*CheckpointInfo)(nil), // 12: kedge.CheckpointInfo
+	(*Settings)(nil),       // 13: kedge.Settings
+	(*MissedPin)(nil),      // 14: kedge.MissedPin
+	(*LastCall)(nil),       // 15: kedge.LastCall
+	(*Timesheet)(nil),      // 16: kedge.Timesheet
+	(*Hello)(nil),          // 17: kedge.Hello
+	(*Outcome)(nil),        // 18: kedge.Outcome
+	(*Usage)(nil),          // 19: kedge.Usage
+	(*Span)(nil),           // 20: kedge.Span
+	(*ModeCount)(nil),      // 21: kedge.ModeCount
+	(*Misfit)(nil),         // 22: kedge.Misfit
+	(*Signals)(nil),        // 23: kedge.Signals
+	(*Endings)(nil),        // 24: kedge.Endings
+	(*TierBytes)(nil),      // 25: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
-	5,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
-	11, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
-	6,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
-	7,  // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
-	8,  // 4: kedge.Status.totals:type_name -> kedge.Totals
-	9,  // 5: kedge.Status.events:type_name -> kedge.Event
-	12, // 6: kedge.Status.settings:type_name -> kedge.Settings
+	6,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
+	12, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
+	7,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
+	8,  // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
+	9,  // 4: kedge.Status.totals:type_name -> kedge.Totals
+	10, // 5: kedge.Status.events:type_name -> kedge.Event
+	13, // 6: kedge.Status.settings:type_name -> kedge.Settings
 	3,  // 7: kedge.Status.notice:type_name -> kedge.Notice
-	13, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
-	14, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
-	15, // 10: kedge.Status.timesheet:type_name -> kedge.Timesheet
-	1,  // 11: kedge.Status.successors:type_name -> kedge.Successor
-	2,  // 12: kedge.Status.handover:type_name -> kedge.HandoverStatus
-	16, // 13: kedge.Successor.nodes:type_name -> kedge.Hello
-	4,  // 14: kedge.Notice.left:type_name -> kedge.Left
-	17, // 15: kedge.Notice.reached:type_name -> kedge.Outcome
-	16, // 16: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	18, // 17: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	19, // 18: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	20, // 19: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	21, // 20: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	14, // 21: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	22, // 22: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	23, // 23: kedge.NodeStatus.endings:type_name -> kedge.Endings
-	10, // 24: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	24, // 25: kedge.Event.tiers:type_name -> kedge.TierBytes
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
+	15, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
+	5,  // 10: kedge.Status.survival:type_name -> kedge.Survival
+	16, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
+	1,  // 12: kedge.Status.successors:type_name -> kedge.Successor
+	2,  // 13: kedge.Status.handover:type_name -> kedge.HandoverStatus
+	17, // 14: kedge.Successor.nodes:type_name -> kedge.Hello
+	4,  // 15: kedge.Notice.left:type_name -> kedge.Left
+	18, // 16: kedge.Notice.reached:type_name -> kedge.Outcome
+	17, // 17: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	19, // 18: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	20, // 19: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	21, // 20: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	22, // 21: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	15, // 22: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	23, // 23: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	24, // 24: kedge.NodeStatus.endings:type_name -> kedge.Endings
+	11, // 25: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	25, // 26: kedge.Event.tiers:type_name -> kedge.TierBytes
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1900,7 +1994,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

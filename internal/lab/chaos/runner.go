@@ -96,7 +96,7 @@ func (r *runner) play(ctx context.Context) (err error) {
 
 	for rack, nodes := range r.racks {
 		for _, node := range nodes {
-			r.record.Note(history.Event{Op: history.Node, Node: local.NodeName(node), Domain: fmt.Sprint("rack", rack), Diskless: r.diskless})
+			r.record.Note(history.Event{Op: history.Node, Node: local.NodeName(node), Domain: r.domain(rack), Diskless: r.diskless})
 		}
 	}
 	if privileged() {
@@ -138,7 +138,7 @@ func (r *runner) allocation() local.Config {
 		PlainStore: r.plainStore, StoreHost: storeIP,
 		Customize: func(node *local.Node) {
 			node.Prefix, node.Listen = inNode(node.Index), fmt.Sprint(nodeIP(node.Index), ":", controlPort)
-			node.Env = []string{"GOMAXPROCS=2"}
+			node.Env, node.Args = []string{"GOMAXPROCS=2"}, r.placeFlags(node.Index)
 			if r.fullNodes {
 				node.Prefix = append(node.Prefix, "taskset", "--cpu-list", r.coresOf(node.Index).String())
 			}

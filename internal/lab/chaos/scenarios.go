@@ -21,6 +21,7 @@ type scenario struct {
 	long   bool // runs only when it is named
 
 	layout          []int // nodes in each rack
+	rows            []int // the row of each rack, if there are rows
 	diskless        bool
 	keep            int  // the agents' --keep; 0 for the default
 	unlisted        bool // no operator keeps asking for the list, which has the leader look at the store
@@ -65,7 +66,7 @@ var noDrains = []string{"--drain-rate", "10kB/s"}
 var slowDrains = []string{"--drain-rate", "8MB/s"}
 
 func scenarios() []scenario {
-	all := slices.Concat(smoothScenarios(), lastingScenarios(), greyScenarios(), disklessScenarios(), handOverScenarios(), readAheadScenarios())
+	all := slices.Concat(smoothScenarios(), lastingScenarios(), greyScenarios(), disklessScenarios(), handOverScenarios(), readAheadScenarios(), rowScenarios())
 	for _, k := range kinds {
 		all = append(all, scenario{name: k.name, root: k.root, script: func(r *runner) {
 			warmUp(r)

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -65,7 +66,7 @@ func (w *world) launch() {
 			free, r.allocation = append(free, n), n.allocation
 		}
 	}
-	if len(free) < w.size {
+	if len(free) < w.size || w.noLaunch {
 		return
 	}
 	for rank, n := range free[:w.size] {
@@ -159,10 +160,10 @@ func (w *world) replicate(n *node, b *pb.Bundle) {
 	if _, has := n.copies[b.GetId()]; !has || w.rand.IntN(2) == 0 {
 		return
 	}
-	domains := map[string]bool{n.domain: true}
+	cover := placement.NewCover(int(n.down.Orders.GetCopies()), placement.Place{Rack: n.domain, Zone: n.down.Orders.GetHome().GetZone()})
 	for _, p := range n.down.Orders.GetPartners() {
-		if partner := w.node(p.Name); w.linked(n, partner) && !domains[p.Domain] && len(domains) < int(n.down.Orders.Copies) {
-			domains[p.Domain] = true
+		if partner, at := w.node(p.Name), (placement.Place{Rack: p.Domain, Zone: p.Zone}); w.linked(n, partner) && !cover.Suffices() && cover.Helps(at) {
+			cover.Add(at)
 			if _, has := partner.copies[b.Id]; !has && partner.admitsCopy(w.made[b.Id]) {
 				partner.copies[b.Id] = w.made[b.Id]
 			}

@@ -47,6 +47,7 @@ func (d disk) afterPowerCut() disk {
 // node is a model of an agent.
 type node struct {
 	name, domain string
+	row          string // if the world has any
 	disk
 	backup       *disk
 	allocation   *allocation // in a chain
@@ -85,7 +86,7 @@ func (w *world) start(n *node) {
 		return
 	}
 	w.logf("start %s", n.name)
-	hello := &pb.Hello{Name: n.name, Domain: n.domain, Incarnation: w.rand.Uint64() | 1, ControlAddress: n.name, Allocation: w.allocation, Diskless: n.diskless, Disk: n.id, Settings: w.settings}
+	hello := &pb.Hello{Name: n.name, Domain: n.domain, Within: n.within(), Incarnation: w.rand.Uint64() | 1, ControlAddress: n.name, Allocation: w.allocation, Diskless: n.diskless, Disk: n.id, Settings: w.settings}
 	n.up = true
 	n.process = process{hello: hello, watcher: &epoch.Watcher{Hello: hello, Rand: w.rand, SpareBundles: w.spareBundles}, down: &pb.Down{}, tasks: map[uint64]*pb.TaskReport{}}
 	if a := n.allocation; a != nil {

@@ -122,6 +122,9 @@ plant last-call-taken-for-unmade control/coordinator/collect/unknown.go 's/h.Seq
 simulation=TestLittleMemoryCostsOnlyTime
 plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.kept.Pins(id))/& || g.co.shed[id] \&\& !g.soon(d)/'
 
+simulation=TestACheckpointSurvivesARow
+plant rows-ignored control/placement/zones.go 's/zones\[rack.Name\] = domain/_ = domain/'
+
 simulation=TestHandOvers
 plant donors-count control/coordinator/copies/copies.go 's/if !c.cat.HasDonors() {/if true {/'
 plant donors-take-copies control/coordinator/fleet/fleet.go 's/n.Live() && !n.Donor()/n.Live()/'

@@ -19,7 +19,7 @@ func addNodes(w *world) {
 	w.logf("the store turns read-only, and two nodes are added")
 	w.readOnly = true
 	for i := range 2 {
-		n := &node{name: fmt.Sprint("node", len(w.nodes)), domain: old[i%len(old)].domain, disk: w.newDisk()}
+		n := &node{name: fmt.Sprint("node", len(w.nodes)), domain: old[i%len(old)].domain, row: old[i%len(old)].row, disk: w.newDisk()}
 		w.nodes = append(w.nodes, n)
 		w.start(n)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"maps"
@@ -50,7 +51,7 @@ type world struct {
 	allocation, location  string
 	twist                 twist
 	nextTwist             time.Time
-	ambushed              bool
+	ambushed, noLaunch    bool
 	swapped               bool // an allocation has left nodes behind
 
 	chain     *chain // nil unless the job is handed over
@@ -263,12 +264,12 @@ func (w *world) later(do func()) {
 	w.undo = append(w.undo, timed{w.now.Add(time.Duration(w.rand.ExpFloat64() * float64(4*time.Second))), do})
 }
 
-// victims picks a node, a leader, some voters, a rack, two racks or everything.
+// victims picks a node, a leader, some voters, a rack or a row, two racks or everything.
 func (w *world) victims() []*node {
 	a, b := w.nodes[w.rand.IntN(len(w.nodes))], w.nodes[w.rand.IntN(len(w.nodes))]
 	kind := w.rand.IntN(8)
 	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool {
-		return ![]bool{n == a, n.leader != nil, n.leader != nil, w.rand.IntN(2) == 0, n.domain == a.domain, n.domain == a.domain,
+		return ![]bool{n == a, n.leader != nil, n.leader != nil, w.rand.IntN(2) == 0, n.domain == a.domain, cmp.Or(n.row, n.domain) == cmp.Or(a.row, a.domain),
 			n.domain == a.domain || n.domain == b.domain, true}[kind]
 	})
 }

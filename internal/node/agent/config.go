@@ -41,7 +41,8 @@ type Config struct {
 	Tethered                     bool             // see pb.Hello
 	Signals                      <-chan os.Signal // that the process outlives
 
-	autoMemory bool // Memory was not given
+	within     []string // the domains around c.Domain
+	autoMemory bool     // Memory was not given
 }
 
 // Defaults returns the settings of an agent that is given no flags.
@@ -90,9 +91,11 @@ func (c *Config) complete() error {
 	if c.Socket, err = vfs.Abs(c.Socket); err != nil {
 		return err
 	}
-	if c.Domain, err = topology.Domain(c.Name, c.Domain, c.Topology); err != nil {
+	at, err := topology.Locate(c.Name, c.Domain, c.Topology)
+	if err != nil {
 		return err
 	}
+	c.Domain, c.within = at.Rack, at.Within
 	if c.Dir == "" && !c.Diskless {
 		c.Dir = DefaultDir()
 	}
@@ -104,7 +107,7 @@ func (c *Config) complete() error {
 
 func (c *Config) hello(control, data string) *pb.Hello {
 	return &pb.Hello{
-		Name: c.Name, Domain: c.Domain, Host: c.Host, Socket: c.Socket, Diskless: c.Diskless, Allocation: c.Allocation, Tethered: c.Tethered,
+		Name: c.Name, Domain: c.Domain, Within: c.within, Host: c.Host, Socket: c.Socket, Diskless: c.Diskless, Allocation: c.Allocation, Tethered: c.Tethered,
 		ControlAddress: control, DataAddress: data, PlainWire: c.Wire == transfer.Plain,
 		Settings: &pb.Settings{
 			Keep: uint32(c.Keep), KeepDurable: uint32(c.KeepRule.Last), KeepRule: c.KeepRule.String(), Copies: uint32(c.Copies),

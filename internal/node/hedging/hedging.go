@@ -37,7 +37,7 @@ type View struct {
 	Node      string
 	Home      *pb.Peer   // this node
 	Partners  []*pb.Peer // best first
-	Neighbors []*pb.Peer // in this node's domain
+	Neighbors []*pb.Peer // in this node's rack or zone
 	Copies    int
 
 	Saved, Skipped, Required bool  // the attempt
@@ -177,11 +177,12 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	good, whole, anyWhole := base, base, false
 	willSync := v.Synced || !never && rp.diskWaiting < diskStall
 	for _, p := range rp.pushes {
-		if rp.isNamed(p) && (p.Whole || !p.slow) && !inMemory(p) {
-			good.Add(placeOf(p.Peer))
+		promising := p.Whole || !p.slow
+		if peer := rp.named(p); peer != nil && promising && !inMemory(p) {
+			good.Add(placeOf(peer))
 			willSync = willSync || !p.Peer.Diskless && p.SyncErr == nil
 			if p.Whole {
-				whole.Add(placeOf(p.Peer))
+				whole.Add(placeOf(peer))
 				anyWhole = true
 			}
 		}
@@ -232,7 +233,9 @@ func HasTakers(partners, neighbors []*pb.Peer, copies int) bool {
 	return rp.hasTakers()
 }
 
-func placeOf(p *pb.Peer) placement.Place { return placement.Place{Rack: p.GetDomain()} }
+func placeOf(p *pb.Peer) placement.Place {
+	return placement.Place{Rack: p.GetDomain(), Zone: p.GetZone()}
+}
 
 // ownCover returns what this node's own copy covers, which is nothing if another must stand in for it.
 func (rp *Replication) ownCover(standsIn bool) placement.Cover {
@@ -254,10 +257,15 @@ func (rp *Replication) hasTakers() bool {
 	return cover.Suffices()
 }
 
-// isNamed is false of a peer that the leader no longer names, and so may not hear.
-func (rp *Replication) isNamed(p *Push) bool {
-	same := func(q *pb.Peer) bool { return q.Name == p.Peer.Name }
-	return slices.ContainsFunc(rp.view.Partners, same) || slices.ContainsFunc(rp.view.Neighbors, same)
+// named returns a push's peer as the leader describes it now, since its zone may have changed. It is nil
+// for one that the leader no longer names, and so may not hear.
+func (rp *Replication) named(p *Push) *pb.Peer {
+	for _, peers := range [][]*pb.Peer{rp.view.Partners, rp.view.Neighbors} {
+		if i := slices.IndexFunc(peers, func(q *pb.Peer) bool { return q.Name == p.Peer.Name }); i >= 0 {
+			return peers[i]
+		}
+	}
+	return nil
 }
 
 // sending reports whether a push has bytes to send, and the peers that have had them all do not complete the cover.
@@ -265,7 +273,7 @@ func (rp *Replication) sending(delivered placement.Cover) bool {
 	waiting := false
 	for _, p := range rp.pushes {
 		if p.delivered {
-			delivered.Add(placeOf(p.Peer))
+			delivered.Add(placeOf(cmp.Or(rp.named(p), p.Peer)))
 		} else if p.Err == nil && (p.Sent < rp.view.Ready || rp.view.Sealed) {
 			waiting = true
 		}

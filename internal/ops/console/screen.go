@@ -37,6 +37,9 @@ func screen(s *pb.Status, m *health.Summary) string {
 	w.section("At risk").add(1, "if a rack dies now:  %s", m.Domain.Text)
 	w.add(1, "if every node does:  %s", m.All.Text)
 	w.section("Saved").add(1, "%s", describePoint(m.Saved)+suffix(m.BundlesShort > 0, "; in all, %s short of copies", health.Count(m.BundlesShort, "bundle")))
+	if !m.Survival.Plain() {
+		w.section("Survives").add(2, "%s", m.Survival.Text)
+	}
 	w.section("Durable").add(1, "%s", describePoint(m.Durable)+suffix(m.Lost > 0, "; %s lost", health.Count(m.Lost, "checkpoint"))+
 		suffix(m.PinsNotDurable > 0, "; %s not yet", health.Count(m.PinsNotDurable, "pin")))
 	w.section("Drain").add(1, "%s", describeDrain(s.Drain, m.DrainStalledMs))

@@ -113,12 +113,12 @@ const rosterCheck = "domains"
 // domain fails if an agent with these settings would not start. But if the store lists
 // agents and no setting was given, they got theirs elsewhere, as a local cluster's do.
 func (c Config) domain(listed bool) Finding {
-	hostname, _ := os.Hostname() // without one, Domain says that it finds no such node
+	hostname, _ := os.Hostname() // without one, Locate says that it finds no such node
 	name := cmp.Or(c.Name, hostname)
-	domain, err := topology.Domain(name, c.Domain, c.Topology)
+	at, err := topology.Locate(name, c.Domain, c.Topology)
 	switch given := c.Domain != "" || c.Topology != ""; {
 	case err == nil:
-		return ok("domain", "%s is in %s", name, domain)
+		return ok("domain", "%s is in %s", name, at)
 	case !given && listed:
 		return ok("domain", "none was given, so only those of the store's agents are checked")
 	case !given && c.Nodes == 1:

@@ -46,6 +46,7 @@ type Config struct {
 	NodeFailure, RackFailure time.Duration // mean time between them in the whole machine; 0: never
 	Outage, MachineOutage    time.Duration // the same for losses of OutageRacks at once, and of every node
 	OutageRacks              int
+	RowRacks                 int           // in each row of the topology; 0: it has none
 	Repair                   time.Duration // until a lost node is a spare again
 	Keep, KeepDurable        int
 	KeepTerms                []retention.Term // the rest of --keep-durable
@@ -71,6 +72,8 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--agent-core free needs --cores 2 or more")
 	case c.Spares < BestSpares || c.Spares > c.Nodes || c.Outage > 0 && c.OutageRacks < 1:
 		return errcode.New(errcode.Invalid, "--spares must be from 0 to --nodes, or best, and --outage-racks positive")
+	case c.RowRacks < 0:
+		return errcode.New(errcode.Invalid, "--row-racks must be a number of racks, or 0 for no rows")
 	case min(c.Work, c.Interval) <= 0 || slices.Min(append(c.meanTimes(), c.waits()...)) < 0:
 		return errcode.New(errcode.Invalid, "--work and --interval must be positive, and no time can be negative")
 	case c.Work.Seconds()/c.Interval.Seconds() > maxEvents:

@@ -53,6 +53,8 @@ type Report struct {
 	AgentCore AgentCore `json:"agent_core,omitempty"`
 	Prices    *Prices   `json:"prices_percent,omitempty"`
 
+	Spreadings []Spreading `json:"copies"`
+
 	Saved     float64 `json:"saved"`
 	Skipped   float64 `json:"skipped"`
 	Durable   float64 `json:"durable"`
@@ -91,6 +93,9 @@ func Make(ctx context.Context, c Config) (*Report, error) {
 	}
 	report, err := average(ctx, c, l)
 	if err != nil {
+		return nil, err
+	}
+	if report.Spreadings, err = spreadings(ctx, c, report); err != nil {
 		return nil, err
 	}
 	if c.Node != nil {

@@ -30,6 +30,7 @@ func newLayout(c Config) layout {
 	for i := range nodes {
 		nodes[i] = placement.Node{Name: strconv.Itoa(i), Domain: strconv.Itoa(i / c.RackSize), Bytes: c.State, Diskless: c.Diskless}
 	}
+	c.putInRows(nodes)
 	partners := placement.Partners(nodes, c.Copies)
 	l := layout{make([][]int, c.Nodes), make([][]int, c.Nodes)}
 	for i, n := range nodes {

@@ -48,6 +48,7 @@ func (r *Report) WriteText(w io.Writer) error {
 	say("Checkpoints", "%.0f saved, %.0f skipped, %.0f durable; each saved in %v and drained in %v",
 		r.Saved, r.Skipped, r.Durable, seconds(r.TimeToSavedS), seconds(r.DrainS))
 	say("Failures", "%.0f, of which %.1f take many racks or all, and %.1f also cost the newest saved checkpoint", r.Failures, r.Outages, r.Fallbacks)
+	say("Copies", "%s", describeSpreadings(r.Spreadings))
 	say("Each launch", "%v to start the ranks, and %v of the model's set-up", seconds(r.RelaunchS), seconds(r.SetUpS))
 	say("Durable lag", "%v on average, %v at most", seconds(r.DurableLagMeanS), seconds(r.DurableLagMaxS))
 	say("Each node", "%v of agent memory, %v of disk, %v written a day", units.Size(r.MemoryBytes), units.Size(r.DiskBytes), units.Size(r.DiskBytesPerDay))

@@ -47,6 +47,9 @@ func (at *Attempts) judgeMemory(a *Attempt) {
 	} else if len(nodes) > 0 {
 		at.route.Measure(at.newestSizes())
 	}
+	if len(nodes) > 0 {
+		at.roles.NotePacking(at.route.Ratio())
+	}
 	job := diskless.Job{Keep: at.fleet.Keep(), Copies: at.fleet.CopiesWanted(), DrainRate: at.term.Settings().DrainBytesPerS, LastDrain: at.work.LastDrain()}
 	if at.route.Judge(job, nodes) {
 		at.term.Event(&pb.Event{Kind: "keep", Detail: cmp.Or(at.route.Note(), "the nodes have the memory to save every call in two domains")})

@@ -40,8 +40,8 @@ type use struct {
 
 // basis is what all findings rest on, and can change with no word to this package.
 type basis struct {
-	members, damaged int
-	noRoom, donors   bool
+	members, damaged, zoning int
+	noRoom, donors           bool
 }
 
 // listing is the records of some checkpoints, as they were when last compared with the catalog.
@@ -122,7 +122,7 @@ func (c *Copies) Survey() {
 		c.listed.update(c.cat, func(uint64) bool { return true }, c.unlist, c.list)
 		c.lookAgainAtPared()
 	}
-	if now := (basis{len(c.fleet.All()), len(c.damaged), c.roles.NoRoomForPartners(), c.cat.HasDonors()}); c.stale || now != c.basis {
+	if now := (basis{len(c.fleet.All()), len(c.damaged), c.roles.Zoning(), c.roles.NoRoomForPartners(), c.cat.HasDonors()}); c.stale || now != c.basis {
 		c.stale, c.basis = false, now
 		for id := range c.listed {
 			c.due[id] = true

@@ -15,6 +15,8 @@ import (
 
 // Fleet is the nodes, and what follows from which of them are up.
 type Fleet struct {
+	Layout Layout
+
 	cat  catalog.Catalog
 	term *term.Term
 
@@ -27,7 +29,6 @@ type Fleet struct {
 	heard      []*Node            // likewise
 	departed   []*Node            // down for so long that they are no longer members
 	rollCalled bool               // since the living have had time to connect
-	domains    int                // with a live node
 	moved      bool               // a node came or went
 	lastLoss   time.Time
 	keep       int
@@ -66,8 +67,8 @@ func (f *Fleet) Live() []*Node { return f.live }
 // Departed returns the nodes that have been down for so long that they are no longer members.
 func (f *Fleet) Departed() []*Node { return f.departed }
 
-// Domains counts those with a live node.
-func (f *Fleet) Domains() int { return f.domains }
+// Domains counts the racks with a live node.
+func (f *Fleet) Domains() int { return len(f.Layout.racks) }
 
 // AnyDisk reports whether a live node has one.
 func (f *Fleet) AnyDisk() bool { return f.anyDisk }
@@ -137,7 +138,7 @@ func (f *Fleet) countLive() {
 		}
 		f.keep = max(f.keep, int(n.hello.Settings.GetKeep()))
 	}
-	f.domains, f.moved, f.attendance = CountDomains(f.live), false, attendance{}
+	f.Layout, f.moved, f.attendance = layoutOf(f.live), false, attendance{}
 	f.anyDisk = slices.ContainsFunc(f.live, func(n *Node) bool { return !n.hello.Diskless })
 	f.mergeRules()
 }
@@ -177,7 +178,7 @@ func CountDomains(nodes []*Node) int {
 }
 
 // CopiesWanted returns how many domains should have each bundle.
-func (f *Fleet) CopiesWanted() int { return max(2, min(int(f.term.Settings().Copies), f.domains)) }
+func (f *Fleet) CopiesWanted() int { return max(2, min(int(f.term.Settings().Copies), f.Domains())) }
 
 // mergeRules works out what the agents ask to keep.
 func (f *Fleet) mergeRules() {

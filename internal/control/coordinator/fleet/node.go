@@ -14,7 +14,7 @@ import (
 // Node is a member of the cluster, or one that is joining.
 type Node struct {
 	hello     *pb.Hello
-	receiver  *pb.Peer  // follows from hello
+	receiver  *pb.Peer  // follows from hello and zone
 	session   uint64    // 0 while it is down
 	changed   time.Time // when it last came up or went down
 	awaited   time.Time // when its loss last set lastLoss
@@ -23,6 +23,7 @@ type Node struct {
 	unbroken  bool      // the same process reconnected before it was missed
 	earlier   bool      // it was a member of an earlier allocation
 	role      Role
+	zone      string
 	downSince time.Time // as the catalog has it; zero unless it is listed as absent
 	prospect  prospect
 	inherited []*pb.Record
@@ -126,7 +127,7 @@ func Peer(n *Node) *pb.Peer {
 func Receiver(n *Node) *pb.Peer {
 	if n.receiver == nil {
 		n.receiver = Peer(n)
-		n.receiver.Disk, n.receiver.DiskSite = n.hello.Disk, n.hello.DiskSite
+		n.receiver.Disk, n.receiver.DiskSite, n.receiver.Zone = n.hello.Disk, n.hello.DiskSite, n.zone
 	}
 	return n.receiver
 }

@@ -1,9 +1,60 @@
 package fleet
 
-import "halyard.example/kedge/internal/control/placement"
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/control/placement"
+)
 
 // Place returns where the node stands, for a placement.Cover.
-func (n *Node) Place() placement.Place { return placement.Place{Rack: n.Domain()} }
+func (n *Node) Place() placement.Place { return placement.Place{Rack: n.Domain(), Zone: n.zone} }
+
+// SetZone is for package roles, and reports whether that is a change.
+func (n *Node) SetZone(zone string) bool {
+	if zone == n.zone {
+		return false
+	}
+	n.zone, n.receiver = zone, nil
+	return true
+}
+
+// In reports whether the name is that of the node, of its rack, or of a wider domain around it.
+func (n *Node) In(name string) bool {
+	return name == n.Name() || name == n.Domain() || slices.Contains(n.hello.Within, name)
+}
+
+// Around returns the domains wider than a rack that have all of the nodes.
+func Around(nodes []*Node) (domains []string) {
+	if len(nodes) == 0 {
+		return nil
+	}
+	for _, domain := range nodes[0].hello.Within {
+		if !slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(n.hello.Within, domain) }) {
+			domains = append(domains, domain)
+		}
+	}
+	return domains
+}
+
+// Layout is where the live nodes stand.
+type Layout struct {
+	racks  map[string][]*Node
+	nested bool
+}
+
+func layoutOf(live []*Node) Layout {
+	l := Layout{racks: map[string][]*Node{}}
+	for _, n := range live {
+		l.racks[n.Domain()], l.nested = append(l.racks[n.Domain()], n), l.nested || len(n.hello.Within) > 0
+	}
+	return l
+}
+
+// Racks returns the live nodes of each rack that has any, in the order of their names.
+func (l *Layout) Racks() map[string][]*Node { return l.racks }
+
+// Nested reports whether any of those lies in a wider domain.
+func (l *Layout) Nested() bool { return l.nested }
 
 // CoverOf returns the cover that nodes would give to so many copies.
 func CoverOf(copies int, nodes ...*Node) placement.Cover {

@@ -18,6 +18,7 @@ const MaxKeepers = 16
 
 // Place gives out partners and keepers again after the fleet has changed, or a keeper's disk has held up a save.
 func (ro *Roles) Place() {
+	ro.drawZones()
 	// It reaches every node, so while thousands are joining it is done only now and then.
 	if !ro.misplaced || ro.term.Since(ro.placed) < time.Duration(ro.fleet.Size())*100*time.Microsecond {
 		return
@@ -93,11 +94,11 @@ func (ro *Roles) pair() {
 		apart := ro.fleet.Standing(n).Sick.GetApart()
 		former := roleOf(n).partners[:min(len(roleOf(n).partners), ro.fleet.CopiesWanted()-1)]
 		roleOf(n).partners = ro.lookup(partners[n.Name()])
-		preferHealthy(roleOf(n).partners, ro.fleet.CopiesWanted()-1, func(p *fleet.Node) bool {
+		preferHealthy(ro.fleet.Cover(n), roleOf(n).partners, func(p *fleet.Node) bool {
 			return p.DiskTrouble() || unfit(p) || slices.Contains(apart, p.Domain())
 		})
 		for _, p := range former {
-			if p.Live() && p.Domain() != n.Domain() && !slices.Contains(roleOf(n).partners, p) {
+			if p.Live() && ro.fleet.Cover(n).Helps(p.Place()) && !slices.Contains(roleOf(n).partners, p) {
 				roleOf(n).partners = append(roleOf(n).partners, p)
 			}
 		}
@@ -147,12 +148,17 @@ func (ro *Roles) avoidCuts(nodes []placement.Node, partners map[string][]string)
 	}
 }
 
-// preferHealthy trades those of the first partners that are in trouble for hedges, and keeps them in distinct domains.
-func preferHealthy(partners []*fleet.Node, first int, troubled func(*fleet.Node) bool) {
+// preferHealthy trades those of the first partners that are in trouble for hedges, and keeps them as far apart.
+func preferHealthy(owner placement.Cover, partners []*fleet.Node, troubled func(*fleet.Node) bool) {
+	first := owner.Lacks()
 	for i := 0; i < first && first < len(partners); i++ {
-		j := slices.IndexFunc(partners[first:], func(hedge *fleet.Node) bool {
-			return !troubled(hedge) && !slices.ContainsFunc(partners[:first], func(p *fleet.Node) bool { return p != partners[i] && p.Domain() == hedge.Domain() })
-		})
+		others := owner
+		for _, p := range partners[:first] {
+			if p != partners[i] {
+				others.Add(p.Place())
+			}
+		}
+		j := slices.IndexFunc(partners[first:], func(hedge *fleet.Node) bool { return !troubled(hedge) && others.Helps(hedge.Place()) })
 		if j >= 0 && troubled(partners[i]) {
 			partners[i], partners[first+j] = partners[first+j], partners[i]
 		}
@@ -177,7 +183,7 @@ func (ro *Roles) AllSized() bool {
 func (ro *Roles) describe(nodes []*fleet.Node) []placement.Node {
 	described := make([]placement.Node, len(nodes))
 	for i, n := range nodes {
-		described[i] = placement.Node{Name: n.Name(), Domain: n.Domain(), Bytes: n.StateBytes(), Diskless: n.Hello().Diskless || n.DiskTrouble()}
+		described[i] = placement.Node{Name: n.Name(), Domain: n.Domain(), Zone: n.Place().Zone, Bytes: n.StateBytes(), Diskless: n.Hello().Diskless || n.DiskTrouble()}
 	}
 	return described
 }

@@ -19,6 +19,7 @@ type Roles struct {
 
 	misplaced bool // a node came, went or changed its size, since the last placement
 	placed    time.Time
+	zoning
 
 	voters       []*pb.Voter // as the driver last saw them, the leader first
 	wantedVoters []*pb.Voter
@@ -60,6 +61,7 @@ func (ro *Roles) Cramped() bool { return ro.cramped }
 type role struct {
 	partners []*fleet.Node
 	sounded  []*fleet.Node
+	room     int64 // see steadyRoom
 	keeper   bool
 	walled   bool // its copies have once reached none of its partners
 }

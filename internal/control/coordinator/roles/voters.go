@@ -65,7 +65,7 @@ func (ro *Roles) WantedVoters() []*pb.Voter {
 	count := ro.seats()
 	chosen := ro.lookup(placement.Voters(ro.describeWork(ro.electable(count)), current, count))
 	if !slices.Contains(chosen, self) {
-		chosen[max(0, slices.IndexFunc(chosen, func(n *fleet.Node) bool { return n.Domain() == self.Domain() }))] = self
+		chosen[nearest(chosen, self)] = self
 	}
 	chosen = ro.withElected(chosen, self)
 	for _, n := range chosen {
@@ -76,6 +76,14 @@ func (ro *Roles) WantedVoters() []*pb.Voter {
 		ro.wantedVoters = append(ro.wantedVoters, v)
 	}
 	return ro.wantedVoters
+}
+
+// nearest returns the index of a node in n's rack, or else in its zone, or else 0.
+func nearest(nodes []*fleet.Node, n *fleet.Node) int {
+	if i := slices.IndexFunc(nodes, func(m *fleet.Node) bool { return m.Domain() == n.Domain() }); i >= 0 {
+		return i
+	}
+	return max(0, slices.IndexFunc(nodes, func(m *fleet.Node) bool { return !fleet.Apart([]*fleet.Node{m, n}) }))
 }
 
 // Elect keeps a seat for the named node, for long enough to take the lead.
@@ -90,7 +98,7 @@ func (ro *Roles) withElected(chosen []*fleet.Node, self *fleet.Node) []*fleet.No
 		return chosen
 	}
 	others := slices.DeleteFunc(chosen, func(m *fleet.Node) bool { return m == self })
-	if i := max(0, slices.IndexFunc(others, func(m *fleet.Node) bool { return m.Domain() == n.Domain() })); len(others) > 0 {
+	if i := nearest(others, n); len(others) > 0 {
 		others = slices.Delete(others, i, i+1)
 	}
 	return append(others, self, n)

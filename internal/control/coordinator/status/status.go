@@ -129,6 +129,9 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 		}
 	}
 	s.Outputs = rp.runs.NewestSaved().GetAtlas().GetOutputs()
+	if k, _ := rp.cat.Choose(rp.copies.Whole); k != nil && rp.confirmer.Visible(k) {
+		s.Survival = copies.Survival(rp.copies, k)
+	}
 	s.MissedPins, s.FencedRuns = rp.attempts.MissedPins(), rp.runs.FencedRuns()
 	if !brief {
 		s.Events = slices.Clone(rp.cat.Events)
