@@ -3,7 +3,7 @@ package sizing
 // Mode is how a job saves on diskless nodes. A higher one needs less memory, and loses more work to a failure.
 type Mode int
 
-// The modes. See docs/reference/memory.md.
+// The modes. See docs/reference/diskless.md.
 const (
 	// EveryCall saves each call in two domains, however slow the store is.
 	EveryCall Mode = iota

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Outside `kedge run` and Slurm, the manual's loop restores once and saves six rounds. Each save runs under a launcher of its own, as it must for several ranks.
 # Wrong: each save counts as a new launch that did not restore, and pins the checkpoint before it, so the store grows without end.
-# Right (docs/run.md, "Saving between runs"): a script that restored causes no pin, as with release 0.3.0. CONTROL=1 has no launcher.
+# Right (files.md, "Saving between runs"): a script that restored causes no pin, as with release 0.3.0. CONTROL=1 has no launcher.
 . "$(dirname "$0")/../../lib/lib.sh" local
 unset SLURM_JOB_ID
 cluster up --nodes 2 --racks 2

@@ -1,8 +1,8 @@
 #!/bin/bash
-# The loop of docs/run.md, "Saving between runs". The model writes `finished` in its last round, and the job fails before that round's `kedge files save`.
+# The loop of docs/reference/files.md, "Saving between runs". The model writes `finished` in its last round, and the job fails before that round's `kedge files save`.
 # The relaunch restores the round before, with --delete over the final files, skips the loop, and exits with 0. The final state is nowhere.
 # Right (promise 13): exit 0 only with the last round durable. It is the recipe that needs mending.
-# The loop is taken from the installed docs/run.md (or from MANUAL). The model writes `finished` both in the working directory and in its restart directory.
+# The loop is taken from the installed docs/reference/files.md (or from MANUAL). The model writes `finished` both in the working directory and in its restart directory.
 # CONTROL=1 has the failure one round earlier. srun is stood in for by a function, as the job has one rank.
 . "$(dirname "$0")/../../lib/lib.sh"
 export KEDGE_SOCKET=$T/own.sock
@@ -12,7 +12,7 @@ mkdir -p restart/0; day=$(($(cat restart/0/day 2>/dev/null || echo 0) + 30)); ec
 [ $day -lt 120 ] || touch finished restart/0/finished
 [ $day$KEDGE_LAUNCH != $([ -n "$CONTROL" ] && echo 90 || echo 120)1 ] || kill -9 $PPID
 M
-awk '/^#+ Saving between runs/ { found = 1 } found && /^```/ { if (inside++) exit; next } inside' "${MANUAL:-$P/share/kedge/docs/run.md}" |
+awk '/^#+ Saving between runs/ { found = 1 } found && /^```/ { if (inside++) exit; next } inside' "${MANUAL:-$P/share/kedge/docs/reference/files.md}" |
   sed -e 's|kedge launch -- srun|srun|' -e 's|/local/restart|restart|g' -e '1a srun() { SLURM_PROCID=0 KEDGE_RUN=step-$RANDOM$RANDOM "$@"; }' > loop.sh
 grep -q '^#!' loop.sh && grep -q 'kedge files save' loop.sh && grep -q '\./model' loop.sh || { echo "the manual's loop was not found"; exit 2; }
 chmod +x model loop.sh

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The loop of docs/run.md, "Saving between runs", with each node's own disk. The agent of the script's node dies, and rank 0 moves to a spare.
+# The loop of docs/reference/files.md, "Saving between runs", with each node's own disk. The agent of the script's node dies, and rank 0 moves to a spare.
 # The script stays where it was, and looks for the mark of the end on its own disk. It never sees it, so the model runs on past its end,
 # and those rounds push the final state out of the store.
 # Right: the job ends after day 120. CONTROL=1 has a crash in place of the agent's death, so rank 0 stays.
@@ -18,7 +18,7 @@ M
 cat >srun.sh <<'M'
 srun() (cd "$T/$KEDGE_NODES"; SLURM_PROCID=0 KEDGE_RUN=step-$RANDOM$RANDOM "$@")
 M
-awk '/^#+ Saving between runs/ { found = 1 } found && /^```/ { if (inside++) exit; next } inside' "${MANUAL:-$P/share/kedge/docs/run.md}" |
+awk '/^#+ Saving between runs/ { found = 1 } found && /^```/ { if (inside++) exit; next } inside' "${MANUAL:-$P/share/kedge/docs/reference/files.md}" |
   sed -e 's|kedge launch -- srun|srun|' -e 's|/local/restart|restart|g' -e 's|\./model|../model|' -e '1r srun.sh' >loop.sh
 grep -q '^#!' loop.sh && grep -q 'kedge files save' loop.sh || { echo "the manual's loop was not found"; exit 2; }
 chmod +x model loop.sh; cd node0 || exit 2

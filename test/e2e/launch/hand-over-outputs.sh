@@ -1,6 +1,6 @@
 #!/bin/bash
 # A program with an output is handed over. Then its second `kedge run` is frozen, and killed while a third waits for the job.
-# Right (run.md, "Chains of allocations"; promise 15): the third goes on, no two programs run at once, and the output has each step once.
+# Right (chains.md; promise 15): the third goes on, no two programs run at once, and the output has each step once.
 # Takes about 45 s.
 . "$(dirname "$0")/../../lib/lib.sh" run
 unset KEDGE_SOCKET

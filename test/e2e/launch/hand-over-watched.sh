@@ -1,6 +1,6 @@
 #!/bin/bash
 # A watched program is handed over to other hosts while its store takes almost nothing, and then again to a third pair, where it finishes.
-# Right (run.md, "Chains of allocations"): each start has a set, no two programs run at once, and the output has each step once.
+# Right (chains.md): each start has a set, no two programs run at once, and the output has each step once.
 . "$(dirname "$0")/../../lib/lib.sh" run
 unset KEDGE_SOCKET
 run_limit=280 run_flags=(--store "$S" --shell "$K local shell --dir $T/hosts" --ranks 1

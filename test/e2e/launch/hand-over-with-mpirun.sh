@@ -1,6 +1,6 @@
 #!/bin/bash
 # A job under mpirun is handed over between the made-up hosts of `kedge local shell`.
-# Right (run.md, "Chains of allocations"): nothing calls ssh, and each rank reaches its own host's agent.
+# Right (chains.md): nothing calls ssh, and each rank reaches its own host's agent.
 # Needs: openmpi-bin
 . "$(dirname "$0")/../../lib/lib.sh" local
 S=$T/store; need run

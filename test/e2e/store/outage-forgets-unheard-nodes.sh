@@ -2,7 +2,7 @@
 # Step 20 is saved on two nodes, which the second allocation waits for in vain. Its job resumes from step 10, and the store goes away.
 # Wrong: after twice --restore-wait the two are forgotten, and step 30 is reported saved, though only this allocation's nodes
 #   know that step 20 is passed over. A third allocation on the two then restores step 20.
-# Right (promises.md, "The store is down"): step 30 is not reported saved until the store is back, or step 20 is never restored.
+# Right (faults.md, "When the store is down"): step 30 is not reported saved until the store is back, or step 20 is never restored.
 # With CONTROL=1 the store stays.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=64

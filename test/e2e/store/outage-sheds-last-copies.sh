@@ -3,7 +3,7 @@
 # are skipped, and the job crashes. No node is lost.
 # Wrong: the outage has the leader try two domains again. The small rack refuses, and the nodes give up their copies of all checkpoints, the newest
 #   too, since "the store has" them. Nothing is saved in their place, and the relaunch cannot restore.
-# Right (promises.md, "The store is down": restores go on): the job resumes from the nodes' copies of its last checkpoint.
+# Right (faults.md, "When the store is down": restores go on): the job resumes from the nodes' copies of its last checkpoint.
 # CONTROL=1 makes no call during the outage.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=2048 GOMAXPROCS=2 TRY=20

@@ -2,7 +2,7 @@
 # A second allocation starts on the same nodes, and all of them join. The store goes away before its first save, and the leader dies.
 # The job resumes from the newest checkpoint, so it passes nothing over.
 # Wrong: no save is reported until the store is back, or the dead node has been forgotten.
-# Right (promises.md, "The store is down"): saves and pins go on.
+# Right (faults.md, "When the store is down"): saves and pins go on.
 # With CONTROL=1 no node dies.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 all=(n0 n1 n2 n3 n4)

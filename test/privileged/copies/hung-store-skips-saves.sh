@@ -2,7 +2,7 @@
 # Agents have the default --keep, and the 8 states of disk that memory.md asks for, with one to spare. There are no pins.
 # Two checkpoints are durable, and the store then hangs, as a parallel file system does. The calls are ordinary ones, 3 s apart.
 # Wrong: the two durable checkpoints stay on the nodes for a look that cannot end. Each goes only 10 s after a call has been skipped for its room.
-# Right (promises.md, "The store is down"): every call is saved, as in 0.5.0.
+# Right (faults.md, "When the store is down"): every call is saved, as in 0.5.0.
 # With CONTROL=1 the store answers.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts slowfs agents
 export KB=8192 TRY=60

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Agents have the default --keep, and just the 8 states of disk that memory.md asks for. Both kept checkpoints are durable, and the store goes away.
-# Right (promises.md, "The store is down"): the copies that wait for a look leave room for every call.
+# Right (faults.md, "When the store is down"): the copies that wait for a look leave room for every call.
 # With CONTROL=1 the store stays.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=8192 TRY=60 KEDGE_REQUIRED_TIMEOUT=60

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Agents have the default --keep, and the 8 states of disk that memory.md asks for, with one to spare. A pin is durable, and the store then goes away.
 # Wrong: the pin's copies wait for a read-back that cannot come, and take the room of the next checkpoint. No more is saved until the store is back.
-# Right (promises.md, "The store is down"): saves go on, as in 0.5.0.
+# Right (faults.md, "When the store is down"): saves go on, as in 0.5.0.
 # With CONTROL=1 step 10 is no pin.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=8192 TRY=20 KEDGE_REQUIRED_TIMEOUT=20

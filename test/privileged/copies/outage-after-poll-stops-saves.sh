@@ -2,7 +2,7 @@
 # Agents have the default --keep and nine states of disk, and the rule keeps a checkpoint a day. Today's is durable, and the store then goes away.
 # After each call the job asks whether that is durable, with kedge_wait and a time-out of 0. There are no pins.
 # Wrong: the durable one's copies wait for a look, and the drain that was asked about cannot be left. Calls fail for room.
-# Right (promises.md, "The store is down"): saves go on, as in 0.5.0.
+# Right (faults.md, "When the store is down"): saves go on, as in 0.5.0.
 # With CONTROL=1 the job does not ask.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=8192 TRY=15 KEDGE_REQUIRED_TIMEOUT=15

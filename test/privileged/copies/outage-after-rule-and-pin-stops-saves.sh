@@ -2,7 +2,7 @@
 # Agents have the default --keep and nine states of disk, and the rule keeps a checkpoint a day. Today's is durable, and so is the next, which is a pin.
 # The store then goes away.
 # Wrong: both wait for their proofs, and the drain's room pays for only one. Calls fail for room, although the store has both.
-# Right (promises.md, "The store is down"): saves go on, as in 0.5.0.
+# Right (faults.md, "When the store is down"): saves go on, as in 0.5.0.
 # With CONTROL=1 the second is no pin.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=8192 TRY=10 KEDGE_REQUIRED_TIMEOUT=10

@@ -1,7 +1,7 @@
 #!/bin/bash
 # At each step a model names its output, adds a row, drops it, and saves. It has two racks. The store goes down once step 1 is durable.
 # Wrong: the next drop stands still for all of KEDGE_REQUIRED_TIMEOUT, which is 10 minutes by default, and then fails. Nothing more is saved.
-# Right (promises.md, "The store is down"): saves go on, and the output has each step once. With CONTROL=1 the store stays up.
+# Right (faults.md, "When the store is down"): saves go on, and the output has each step once. With CONTROL=1 the store stays up.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cat >model.py <<'PY'
 import os, subprocess, sys, kedge

@@ -1,6 +1,6 @@
 #!/bin/bash
 # The example's chain goes through three Slurm jobs or more, each of which is submitted as soon as the last has saved.
-# Right (run.md, "Chains of allocations"): each has the first one's options and arguments, no step is done twice, and the queue is empty at the end.
+# Right (chains.md): each has the first one's options and arguments, no step is done twice, and the queue is empty at the end.
 # Needs: slurm-wlm munge iproute2 util-linux procps libopenmpi-dev.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A chain's successors get no nodes. Its job is first warned of its time limit, and after the requeue it is cancelled. A second one is killed outright.
-# Right (run.md, "Chains of allocations"): the job drains and is requeued, it never has two successors, and none runs the model after the chain has ended.
+# Right (chains.md): the job drains and is requeued, it never has two successors, and none runs the model after the chain has ended.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job

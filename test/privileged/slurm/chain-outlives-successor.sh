@@ -1,6 +1,6 @@
 #!/bin/bash
 # A chain's first successor has another command, as if Slurm had dropped the script's arguments. Its second gets the job, and is killed before it restores.
-# Right (run.md, "Chains of allocations"): the first is refused, and the job is requeued. After the second, the job goes on where it was, and finishes.
+# Right (chains.md): the first is refused, and the job is requeued. After the second, the job goes on where it was, and finishes.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job

@@ -3,7 +3,7 @@
 # Its job resumes from step 10.
 # Wrong: step 30 is reported saved, though only this allocation's nodes know that step 20 is passed over.
 #   A third allocation on a0 and a1 then restores step 20.
-# Right (promises.md, "The store is down"): step 30 is not reported saved until the store is back, or step 20 is never restored.
+# Right (faults.md, "When the store is down"): step 30 is not reported saved until the store is back, or step 20 is never restored.
 # With CONTROL=1 the store turns read-only after the last node has joined. Needs root, for a mount namespace.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
 export KB=64

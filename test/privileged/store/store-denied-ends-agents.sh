@@ -2,7 +2,7 @@
 # Six nodes in three racks. The store answers "permission denied" for some seconds (an expired ticket, a failed identity
 # look-up, a mount point that is bare for a moment). Meanwhile one idle node, the leader, dies. No node with a rank fails.
 # Wrong: the other agents take the store's error as final and exit, so the job can save nothing more, even once the store is back.
-# Right (promises.md, "The store is down": with two domains and most nodes, saves and restores go on): they elect a leader, and the job saves.
+# Right (faults.md, "When the store is down": with two domains and most nodes, saves and restores go on): they elect a leader, and the job saves.
 # With CONTROL=1 the store is just as unusable, but with another error (its directory is missing).
 . "$(dirname "$0")/../../lib/lib.sh" agents
 chown nobody $T; as=(setpriv --reuid nobody --regid nogroup --clear-groups)
