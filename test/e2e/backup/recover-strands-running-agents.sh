@@ -2,7 +2,7 @@
 # The store loses its log while the job runs in its second allocation. The job goes on saving, and the operator runs `kedge recover`, as the manual says.
 # Wrong: the rebuilt log begins at entry 1. It fences the running cluster, whose agents then refuse it because it "went back", and never form another.
 # The job saves nothing more, and `recover` has succeeded with "no agents are running, and the store is ready for them".
-# Right (promises.md: "The agents delete nothing, and wait for you to run `kedge recover`"): the agents go on from the new log.
+# Right (store.md: "The agents delete nothing, and wait for you to run `kedge recover`"): the agents go on from the new log.
 # With CONTROL=1 the log is not lost.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 quiet() { local before; before=$(ls "$S/log"); sleep 2; [ "$before" = "$(ls "$S/log")" ]; }

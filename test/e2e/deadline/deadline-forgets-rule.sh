@@ -1,5 +1,5 @@
 #!/bin/bash
-# A drain takes 2 s, and the rule is 2,3steps:30, which names a checkpoint every 1.5 s. As operate.md says, some of those wait on the nodes for the
+# A drain takes 2 s, and the rule is 2,3steps:30, which names a checkpoint every 1.5 s. As retention.md says, some of those wait on the nodes for the
 # slow store. The job obeys kedge_advise, and has a deadline of 30 s.
 # Wrong: the stop allows time for the last checkpoint and the pins, but not for what the rule is owed (stopper.drainLead), though the last drain waits for
 # all of that. `kedge run` overruns its deadline by several drains. In Slurm it is killed at the time limit before it requeues the job, and what was owed is lost.

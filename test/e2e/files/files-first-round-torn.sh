@@ -1,5 +1,5 @@
 #!/bin/bash
-# The loop of docs/run.md, with one restart directory on shared storage, so that `kedge files` runs alone. The model advances
+# The loop of files.md, with one restart directory on shared storage, so that `kedge files` runs alone. The model advances
 # ocean and ice by 30 days each round, and crashes in the first round between its two files. `kedge run` relaunches it.
 # `kedge files restore` says "no checkpoint yet", and leaves the half-written directory. Ocean 90 with ice 60 becomes durable,
 # and `kedge run` exits with 0. With two `kedge files` processes, the same crash is caught.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A restart directory has two names for one file. After `kedge files save` and `restore`, a program writes through one name and reads through the other.
-# Right (docs/run.md: `save` keeps links): it reads what it wrote. CONTROL=1 has a symbolic link.
+# Right (files.md: `save` keeps links): it reads what it wrote. CONTROL=1 has a symbolic link.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2
 mkdir -p d/out && echo 1 >d/out/state || exit 2

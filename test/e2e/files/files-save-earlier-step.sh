@@ -1,5 +1,5 @@
 #!/bin/bash
-# The job script of docs/run.md: `kedge files restore`, the model, `kedge files save --step N`. Step 9000 is durable.
+# The job script of files.md: `kedge files restore`, the model, `kedge files save --step N`. Step 9000 is durable.
 # In the next allocation the model's restart switch is off, so it starts at day 0, and the script saves --step 30, 60 and 90.
 # They are accepted with no KEDGE_REPLACE, and push step 9000 out.
 # Right (promise 12: "no checkpoint may be of an earlier step than the last that the run restored or saved"): they are refused, and a later step is still accepted.

@@ -2,7 +2,7 @@
 # Two members of an ensemble, A and B, each have a store and a restart directory, and have each saved three rounds.
 # A's script is then run with B's store by mistake. `kedge files save` accepts A's directory as the continuation of B's work,
 # because the note beside it has only an ID and a step, and every store counts both from the same start. B's checkpoints are pushed out.
-# Right (promise 12, "It must use the same store"; run.md, "It refuses a directory that did not come from the newest checkpoint").
+# Right (promise 12, "It must use the same store"; files.md, "It refuses a directory that did not come from the newest checkpoint").
 # CONTROL=1 lets B save a fourth round first.
 . "$(dirname "$0")/../../lib/lib.sh"
 on() { local m=$1; shift; $K local exec --dir $T/cluster$m -- $K "$@"; }

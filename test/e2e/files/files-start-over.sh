@@ -1,7 +1,7 @@
 #!/bin/bash
 # In one launch, a script saves its restart directory as steps 8970 and 9000 with `kedge files save`, making the directory anew each time.
 # A second launch restores nothing, empties the directory, and begins at day 0. Each save is taken as the next step, and after two the month's work is deleted everywhere.
-# Right (promise 12; run.md: save "refuses a directory that did not come from the newest checkpoint"): the first launch saves; the second is refused, or step 9000 is kept.
+# Right (promise 12; files.md: save "refuses a directory that did not come from the newest checkpoint"): the first launch saves; the second is refused, or step 9000 is kept.
 # CONTROL=1: the note beside the directory is gone too.
 . "$(dirname "$0")/../../lib/lib.sh" local
 export KEDGE_SOCKET=$T/own.sock

@@ -1,6 +1,6 @@
 #!/bin/bash
 # The manual's loop ("Saving between runs") is in a round of its model. `kedge halt` answers "no run is going on", and the job goes on.
-# Right (run.md tells such a job to give --stop-wait the time of one round): the job stops after its next save, with 75.
+# Right (files.md tells such a job to give --stop-wait the time of one round): the job stops after its next save, with 75.
 # CONTROL=1 stops it with a signal instead, which works.
 . "$(dirname "$0")/../../lib/lib.sh" pair
 cat >loop.sh <<M

@@ -3,7 +3,7 @@
 # and makes 8 checkpoints durable. The shell here, like ssh, passes on no environment.
 # Wrong: `kedge run` takes the store from the file, but the agents that it starts never hear of the file. They go by the default rule, and delete
 # all but the last 2, with no word. It is the same with KEDGE_CONFIG (HOW=env), and with KEDGE_AGENT_KEEP_DURABLE.
-# Right (promise 8, and run.md: "A missing flag comes from the environment, or else from the file"): all 8 are kept.
+# Right (promise 8, and launching.md: "A missing flag comes from the environment, or else from the file"): all 8 are kept.
 # With CONTROL=1 the shell passes the environment on.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 new_store

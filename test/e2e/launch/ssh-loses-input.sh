@@ -1,6 +1,6 @@
 #!/bin/bash
 # `kedge run --shell ssh -- ./model < input` gives rank 0 /dev/null for its standard input, with no word. A model with defaults runs with those, and exits with 0.
-# Right (docs/run.md: "If standard input is a file, each launch reads it from the start"): it gets the file.
+# Right (launching.md: "If standard input is a file, each launch reads it from the start"): it gets the file.
 # CONTROL=1 runs it on this machine, with no --shell.
 . "$(dirname "$0")/../../lib/lib.sh"
 new_store

@@ -3,7 +3,7 @@
 # starts at once, and waits for that save. Meanwhile the leader dies. It is an idle spare, and holds nothing.
 # One node is paused for 0.9 s, well within what is allowed, as some always are among thousands.
 # Wrong: the new leader lets the run begin before the other nodes have reconnected. Step 20 is thrown away, and step 10 is restored.
-# Right (promises.md: "The run waits for that save"): step 20 is restored.
+# Right (recovery.md: "The run waits for that save"): step 20 is restored.
 # With CONTROL=1 the leader does not die.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=256

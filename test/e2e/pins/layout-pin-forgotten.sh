@@ -2,7 +2,7 @@
 # Step 100 has all 1,000 cells of an array. While the store is down, the job resumes on a layout that by mistake has only 500, and saves.
 # Kedge pins step 100, since nothing later has those cells, but only in the leader's memory. Then all agents restart, with their disks.
 # The pin is gone, and two drains later step 100 is deleted, with the only copy of 500 cells.
-# Right (integrate.md: a layout that leaves saved cells out pins the checkpoint; promise 8): step 100 stays, pinned.
+# Right (layouts.md: a layout that leaves saved cells out pins the checkpoint; promise 8): step 100 stays, pinned.
 # CONTROL=1: the store is back a moment before the agents restart.
 . "$(dirname "$0")/../../lib/lib.sh" local
 C=$T S=$T/store

@@ -1,7 +1,7 @@
 #!/bin/bash
 # An array's mask of NaNs comes and goes between 200 and 210 cells, as sea ice does. At step 30 one cell of open water turns to NaN,
 # and the NaNs double at each step. The guard waits until they pass the worst by a quarter, so the checkpoint that it pins as the
-# one to go back to is already ruined, and every clean one of the last 25 steps is deleted. operate.md admits the quarter.
+# one to go back to is already ruined, and every clean one of the last 25 steps is deleted. retention.md admits the quarter.
 # Right: a clean checkpoint from shortly before step 30 is kept.
 # CONTROL=1: the mask stands still.
 . "$(dirname "$0")/../../lib/lib.sh" run

@@ -2,7 +2,7 @@
 # A restart on another number of ranks protects some blocks of an array only after kedge_restore, so their saved cells are
 # never restored. On the same number of ranks Kedge refuses the next checkpoint. On another number it accepts it, pins
 # nothing and warns of nothing, and the last checkpoint that has those cells is deleted.
-# Right (promise 12, "every rank must have restored all that was saved"; integrate.md, a layout that leaves saved cells
+# Right (promise 12, "every rank must have restored all that was saved"; layouts.md, a layout that leaves saved cells
 # out pins the checkpoint): a refusal, or a pin. CONTROL=1 restarts on the same number of ranks.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 2 --racks 2

@@ -2,7 +2,7 @@
 # Step 20 is saved, and both nodes that hold one of its shards restart. The job resumes from step 10 meanwhile, and saves step 11.
 # The two nodes return with their disks, while step 20 is still among the last --keep 5.
 # Wrong: the leader has marked step 20 lost and deletes every copy of it, also those on the returning nodes.
-# Right (promises.md: "`kedge rollback` can still take it while it is kept"; promises 8 and 11): a rollback to step 20 works.
+# Right (recovery.md: "`kedge rollback` can still take it while it is kept"; promises 8 and 11): a rollback to step 20 works.
 # With CONTROL=1 the nodes return just before step 11 is saved. Step 20 is passed over all the same.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=256

@@ -3,7 +3,7 @@
 # strace makes each look-up of log/ take a second, as on a slow store, so that the rename comes between two of the leader's calls.
 # Wrong: the leader makes the store's directory again, with that log entry in it. The agents take that for the store from then on, and
 # report checkpoints durable which the real store never gets.
-# Right (promises.md: they treat a moved store as down; promise 2): nothing more is called durable. With CONTROL=1 the rename comes while no log entry is written.
+# Right (faults.md: they treat a moved store as down; promise 2): nothing more is called durable. With CONTROL=1 the rename comes while no log entry is written.
 # It tries up to 15 times, or for 150 s, to meet the gap.
 # Needs: strace
 # Takes about 160 s.

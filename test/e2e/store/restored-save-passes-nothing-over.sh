@@ -2,7 +2,7 @@
 # Step 20 is saved, and its two holders go down. The job resumes from step 10, and takes step 11 while the store is down, so that is not
 # reported saved. It crashes, and the next run restores step 11. The next allocation has only step 20's holders.
 # Wrong: it restores step 20, though the job has been handed a checkpoint that passed it over.
-# Right (promises.md, of one that is passed over: "no restore chooses it"): step 10, or no run is given step 11 before the store knows.
+# Right (recovery.md, of one that is passed over: "no restore chooses it"): step 10, or no run is given step 11 before the store knows.
 # With CONTROL=1 the store is back before the first allocation ends.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 start() { local n; for n in $2; do agent $n r$n $1 --restore-wait 2s "${@:3}"; done; up "$(wc -w <<<$2)"; }

@@ -2,7 +2,7 @@
 # Step 10 is durable, step 20 is saved, and the node that claimed the epoch has died. A second allocation is started by mistake, without
 # --take-over. Its reads of the lease give EIO, as on a client that the file system has evicted. strace gives the error.
 # Wrong: it takes the unread lease for one that stands still, and claims the store. The live job is ended.
-# Right (promises.md): "Without --take-over, its agents refuse to start", or they wait.
+# Right (chains.md): "Without --take-over, its agents refuse to start", or they wait.
 # With CONTROL=1 it can read the lease.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 packages strace

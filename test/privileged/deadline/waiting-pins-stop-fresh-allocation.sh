@@ -2,7 +2,7 @@
 # A slow store leaves 14 pins waiting on the nodes' disks, and the power is cut. The job is run again on the same nodes, with a healthy store and 12 hours to go.
 # Wrong: `kedge run` stops before its first launch, since "the deadline is in 12h, with 14 pins to drain first". The drains would take half a minute.
 # It exits with 75, and says that the job needs a longer allocation.
-# Right (run.md: Kedge allows "1.5 times the measured drain" for each): the job runs, and finishes.
+# Right (launching.md: Kedge allows "1.5 times the measured drain" for each): the job runs, and finishes.
 # With CONTROL=1 only two of the checkpoints are pins.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 for n in h1 h2; do agent $n rack-$n first --nodes 2 --drain-rate 1KB/s; done; up 2

@@ -2,7 +2,7 @@
 # Two --diskless nodes have the job's one checkpoint, which is durable, and which the store's rule names. The rank, on the first node, takes
 # work space for a moment, and nears its memory limit. The second node has ample memory. Later the store is down, and the job is launched again.
 # Wrong: the first node's shortage has made both nodes drop their copies, so the job cannot resume until the store is back.
-# Right (promises.md: "With two domains or more, saves and restores go on" while the store is down): it resumes from the second node's copy.
+# Right (faults.md: "With two domains or more, saves and restores go on" while the store is down): it resumes from the second node's copy.
 # With CONTROL=1 the rule has no spacing.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts confined
 sed 's/usleep(5000)) memset/usleep(10000)) memset/' "$ROOT/test/privileged/stalls/scratch-user.c" >slow.c

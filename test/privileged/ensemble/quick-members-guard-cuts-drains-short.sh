@@ -1,7 +1,7 @@
 #!/bin/bash
 # An ensemble's first node loses power. One member has nothing to drain, and the other has saved step 3, which its slow store lacks.
 # Wrong: the first member's guard requeues the job at once, which ends the other's drain.
-# Right (run.md): "Kedge drains what the others hold, and requeues the job". CONTROL=1 has only the slow member.
+# Right (slurm.md): "Kedge drains what the others hold, and requeues the job". CONTROL=1 has only the slow member.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 # Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -1,6 +1,6 @@
 #!/bin/bash
 # An ordinary user's restart directory has a read-only subdirectory, as `cp -r` of read-only input makes. It is saved.
-# `kedge files restore --delete` then restores it, cannot delete the old one, and exits with 1. In the script of docs/run.md
+# `kedge files restore --delete` then restores it, cannot delete the old one, and exits with 1. In the script of files.md
 # (bash -e) that ends every relaunch, and leaves one more restart.replaced-N behind each time.
 # Right (promise 0): the job resumes after its one crash, and finishes, and --delete leaves no old directory.
 # CONTROL=1 leaves the subdirectory writable.

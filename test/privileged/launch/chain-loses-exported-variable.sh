@@ -1,7 +1,7 @@
 #!/bin/bash
 # A chain's script has `#SBATCH --export=NONE`, as many sites advise. The user submits it with `sbatch --export=ALL,SCENARIO=warm`, and the model reads that variable.
 # Wrong: the successor is submitted with no --export, so the script's line wins. The job goes on from the same state with the default scenario, in silence.
-# Right (run.md): the successor starts "with the variables that the first job was submitted with".
+# Right (chains.md): the successor starts "with the variables that the first job was submitted with".
 # With CONTROL=1 the script has no such line.
 # Needs: slurm-wlm munge iproute2 util-linux procps libopenmpi-dev.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -2,7 +2,7 @@
 # The user sends SIGUSR1 to the model's own step while the model still reads its input, before it has opened Kedge.
 # The model notes the signal, and leaves for it after its first step: it saves, closes Kedge and exits with 0, at step 1 of 9.
 # Wrong: `kedge run` says "the job finished" and exits with 0.
-# Right (run.md): "A job that exits with 0 after a signal to its step counts as stopped". With CONTROL=1 the signal comes after kedge_open.
+# Right (slurm.md): "A job that exits with 0 after a signal to its step counts as stopped". With CONTROL=1 the signal comes after kedge_open.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm
 cat >model.c <<'END'

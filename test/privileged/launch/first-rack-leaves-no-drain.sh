@@ -2,7 +2,7 @@
 # A diskless Slurm job has two nodes in one rack and one in another. It has saved step 3, which its store needs a minute to take.
 # The larger rack loses power, and with it the first node and `kedge run`. The third node has all of step 3, and reaches the store.
 # Wrong: its guard sees that most nodes are gone, and requeues the job at once. That ends the last agent, and step 3 is lost.
-# Right (promise 1, and docs/run.md: "Kedge drains what the others hold"): step 3 is durable when the job is requeued.
+# Right (promise 1, and slurm.md: "Kedge drains what the others hold"): step 3 is durable when the job is requeued.
 # With CONTROL=1 only the first node dies.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 # Takes about 70 s.

@@ -2,7 +2,7 @@
 # A diskless Slurm job on five racks has saved step 3, which its store lacks. The first node loses power, and its partner's agent
 # pauses for 30 s. That is longer than --restore-wait, which is 5 s here. It loses nothing, and the job has twelve hours left.
 # Wrong: the guards requeue the job as soon as the leader calls step 3 out of reach. That ends the agents, and step 3 is lost.
-# Right (promise 1, and docs/run.md: "Kedge drains what the others hold"): step 3 is durable when the job is requeued.
+# Right (promise 1, and slurm.md: "Kedge drains what the others hold"): step 3 is durable when the job is requeued.
 # With CONTROL=1 the partner does not pause.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 # Takes about 70 s.

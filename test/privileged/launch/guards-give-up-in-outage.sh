@@ -2,7 +2,7 @@
 # A diskless Slurm job has saved step 3, which its store lacks. The store goes away for 45 s, and meanwhile the first node loses power.
 # The other two nodes have all of step 3, and twelve hours left.
 # Wrong: the guards find no leader without the store, and requeue the job at once. That ends the agents, and step 3 is lost.
-# Right (promise 1, and docs/run.md: "Kedge drains what the others hold"): step 3 is durable when the job is requeued.
+# Right (promise 1, and slurm.md: "Kedge drains what the others hold"): step 3 is durable when the job is requeued.
 # With CONTROL=1 the store stays.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 # Takes about 70 s.

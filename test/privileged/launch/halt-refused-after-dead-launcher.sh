@@ -2,7 +2,7 @@
 # `kedge run` has started a job on three hosts through a real ssh. Its own machine loses power, so it closes no connection.
 # The ranks then end, as they do without their mpirun. As the manual says, the user gives `kedge halt`, and runs the job again, for 90 s.
 # Wrong: the halt is refused, since no run is going on, so the old agents stay for ever. Each try exits with 10, and advises `kedge halt`.
-# Right (docs/run.md on a launcher that dies in silence): the old agents end, and the job resumes.
+# Right (hosts.md on a launcher that dies in silence): the old agents end, and the job resumes.
 # With CONTROL=1 the halt comes before the ranks end.
 # Takes about 110 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts own-network

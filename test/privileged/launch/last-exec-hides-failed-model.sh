@@ -2,7 +2,7 @@
 # The command is `sh -c "ROUNDS; exec REPORT"`, with no -e. `kedge halt` stops it after the first of three rounds, so the job is unfinished.
 # In the next allocation the model cannot start, as when a library is missing. The shell goes on to the report.
 # Wrong: `kedge run` judges only what follows exec. It exits with 0 and says that the job finished, at step 10 of 30.
-# Right (run.md): 70, since it "neither restored nor saved in a job that is unfinished". With CONTROL=1 the word exec is left out.
+# Right (launching.md): 70, since it "neither restored nor saved in a job that is unfinished". With CONTROL=1 the word exec is left out.
 . "$(dirname "$0")/../../lib/lib.sh" run
 build_rank
 line="bash rounds.sh; $(control || echo exec) date"

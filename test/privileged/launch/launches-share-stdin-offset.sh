@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job's standard input is a file. Its first launch fails, and a process that still has its input, as a lingering launcher does, reads on after the relaunch.
 # Wrong: the second launch misses what that process took, and finishes with other input.
-# Right (run.md): "Each launch reads standard input from the start". With CONTROL=1 nothing lingers.
+# Right (launching.md): "Each launch reads standard input from the start". With CONTROL=1 nothing lingers.
 . "$(dirname "$0")/../../lib/lib.sh" run
 seq 3 >input
 cat >lingerer.py <<'M'

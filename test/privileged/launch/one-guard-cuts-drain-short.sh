@@ -1,7 +1,7 @@
 #!/bin/bash
 # A Slurm job has saved step 3, and its first node loses power. While the guards drain step 3, one other node, which does not lead, is off the network for 25 s.
 # Wrong: that node's guard hears no leader, and requeues the job as soon as it is back, though the drain is getting on. The store has only step 1.
-# Right (run.md): "Kedge drains what the others hold, and requeues the job". With CONTROL=1 no node is cut off.
+# Right (slurm.md): "Kedge drains what the others hold, and requeues the job". With CONTROL=1 no node is cut off.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 # Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

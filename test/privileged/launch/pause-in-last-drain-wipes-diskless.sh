@@ -2,7 +2,7 @@
 # A diskless job on five racks has saved step 3 and finished, and has an hour to its deadline. During the last drain, the two nodes that
 # hold one rank's shard pause for longer than --restore-wait, which is 30 s by default and 3 s here. They lose nothing, and --node-wait is 10 minutes.
 # Wrong: `kedge run` gives the drain up at once, and ends all the agents with the only copies. The next run resumes from step 1.
-# Right (docs/run.md: it waits while only the memory of diskless agents has a checkpoint): step 3 is durable once the nodes wake.
+# Right (diskless.md: it waits while only the memory of diskless agents has a checkpoint): step 3 is durable once the nodes wake.
 # With CONTROL=1 only one of them pauses.
 . "$(dirname "$0")/../../lib/lib.sh" run
 unset KEDGE_SOCKET

@@ -2,7 +2,7 @@
 # A diskless job on five racks keeps every tenth step. It has finished, step 40 is durable, and step 30 waits for the slow store.
 # The two nodes that hold one rank's shard pause for longer than --restore-wait.
 # Wrong: `kedge run` ends all the agents, with the only copies of step 30.
-# Right (docs/run.md: it waits while only the memory of diskless agents has a checkpoint): step 30 is durable once the nodes wake.
+# Right (diskless.md: it waits while only the memory of diskless agents has a checkpoint): step 30 is durable once the nodes wake.
 # With CONTROL=1 none pauses.
 . "$(dirname "$0")/../../lib/lib.sh" run
 unset KEDGE_SOCKET

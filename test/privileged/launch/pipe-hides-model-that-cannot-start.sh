@@ -2,7 +2,7 @@
 # A script with `set -e` runs a model in three rounds, and logs it through `tee`. `kedge halt` stops it after the first round, so the job is unfinished.
 # In the next allocation the model cannot start, as when a library is missing. The pipe hides that from `set -e`.
 # Wrong: `kedge run` exits with 0 and says that the job finished, at step 10 of 30.
-# Right (run.md): 70, since it "neither restored nor saved in a job that is unfinished". With CONTROL=1 the script also sets pipefail.
+# Right (launching.md): 70, since it "neither restored nor saved in a job that is unfinished". With CONTROL=1 the script also sets pipefail.
 . "$(dirname "$0")/../../lib/lib.sh" run
 build_rank
 { control && echo 'set -eo pipefail' || echo 'set -e'; } >rounds.sh

@@ -2,7 +2,7 @@
 # A script with no `set -e` runs a spin-up to step 10, and then the model to step 30. The model opens Kedge under another job's name, so the agent
 # refuses it with KEDGE_EMISMATCH, and it leaves with no kedge_close. The script ends with an echo.
 # Wrong: `kedge run` says "the job finished", and exits with 0, at step 10.
-# Right (run.md): 70, as when the refused run is the script's only one.
+# Right (launching.md): 70, as when the refused run is the script's only one.
 # With CONTROL=1 both have one name.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat >model.c <<'END'

@@ -2,7 +2,7 @@
 # A job has saved step 3 of 9 when a node dies. On the relaunch the model misses its input before it opens Kedge, and
 # leaves with status 0, as Fortran's `stop 'no input'` does.
 # Wrong: `kedge run` says "the job finished" and exits with 0, though no rank of any launch has called kedge_close.
-# Right (run.md: 70 if it "exited without kedge_close"): any status but 0, or step 9 is durable. CONTROL=1 leaves the input in place.
+# Right (launching.md: 70 if it "exited without kedge_close"): any status but 0, or step 9 is durable. CONTROL=1 leaves the input in place.
 . "$(dirname "$0")/../../lib/lib.sh" local
 sed 's|  MUST(kedge_open|  if (access("input", R_OK)) return puts("STOP no input"), 0;\n&|' "$PROGRAMS/member.c" >model.c
 build ./model.c

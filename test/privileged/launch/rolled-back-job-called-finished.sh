@@ -2,7 +2,7 @@
 # A job finishes at step 20. The operator finds a mistake, and rolls back to step 10. In the next run the rebuilt model cannot start.
 # Its script lacks `set -e`, and ends with an echo.
 # Wrong: `kedge run` exits with 0, and says "the job finished. Checkpoint ... (step 10) is durable".
-# Right (run.md): 70, since it "neither restored nor saved in a job that is unfinished".
+# Right (launching.md): 70, since it "neither restored nor saved in a job that is unfinished".
 # With CONTROL=1 the first run is halted at step 20, and does not finish.
 . "$(dirname "$0")/../../lib/lib.sh" run
 build_rank

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A Slurm job has two tasks on two nodes, and runs `kedge run -- ./model`, with no srun.
 # Wrong: the log says "2 ranks", one process runs, and the job ends with 0.
-# Right (run.md: Kedge "starts any other program once for each rank"): two ranks run, or the status is not 0. CONTROL=1 has srun.
+# Right (launching.md: Kedge "starts any other program once for each rank"): two ranks run, or the status is not 0. CONTROL=1 has srun.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job

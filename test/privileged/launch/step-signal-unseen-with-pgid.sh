@@ -1,7 +1,7 @@
 #!/bin/bash
 # Slurm tracks processes by their group. The user sends SIGUSR1 to the model's own step. The model saves, closes Kedge and exits with 0, at step 1 of 9.
 # Wrong: `kedge run` says "the job finished" and exits with 0.
-# Right (run.md): "A job that exits with 0 after a signal to its step counts as stopped". With CONTROL=1 Slurm uses proctrack/linuxproc.
+# Right (slurm.md): "A job that exits with 0 after a signal to its step counts as stopped". With CONTROL=1 Slurm uses proctrack/linuxproc.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 [ -n "$CONTROL" ] || TRACK=proctrack/pgid
 . "$(dirname "$0")/../../lib/lib.sh" small-slurm

@@ -2,7 +2,7 @@
 # A script runs a model in three rounds, with some work between them. `kedge halt` stops it after the first, and the status is 75, so the job is unfinished.
 # In the next allocation the model cannot start, as when a library is missing. The script lacks `set -e`, and ends with an echo.
 # Wrong: `kedge run` exits with 0 and says that the job finished, at step 10 of 30.
-# Right (run.md): 70, since it "neither restored nor saved in a job that is unfinished".
+# Right (launching.md): 70, since it "neither restored nor saved in a job that is unfinished".
 # With CONTROL=1 the halt comes while the model is open, and not between two rounds.
 . "$(dirname "$0")/../../lib/lib.sh" run
 build_rank

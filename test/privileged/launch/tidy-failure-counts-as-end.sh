@@ -2,7 +2,7 @@
 # A model loses its input after step 3 of 9. It closes Kedge, and exits with 1. On the relaunch it misses the input
 # before it opens Kedge, and leaves with status 0, as Fortran's `stop 'no input'` does.
 # Wrong: `kedge run` says "the job finished", and exits with 0.
-# Right (run.md: it has failed "if it never opened Kedge in a job that is unfinished"): any other status. With CONTROL=1 it fails without kedge_close.
+# Right (launching.md: it has failed "if it never opened Kedge in a job that is unfinished"): any other status. With CONTROL=1 it fails without kedge_close.
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat >../model.c <<'M'
 #include <kedge.h>

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A site's model may be run but not read (mode 711). A script with no `set -e` runs it as a spin-up, and then under another job's name, so the agent refuses it, and ends with an echo.
 # Wrong: the agent cannot read the model's environment, and forgets the refusal. `kedge run` says that the job finished, and exits with 0.
-# Right (run.md): 70. With CONTROL=1 the model has mode 755.
+# Right (launching.md): 70. With CONTROL=1 the model has mode 755.
 . "$(dirname "$0")/../../lib/lib.sh"
 . "$HERE/../access/users.sh"
 cat >../model.c <<'C'

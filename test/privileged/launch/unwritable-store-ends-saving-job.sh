@@ -1,7 +1,7 @@
 #!/bin/bash
 # `kedge run` cannot reach the agents, and the store takes no writes, so the leader's lease stands still. The ranks go on saving.
 # Wrong: after a minute, `kedge run` takes the cluster for dead, and kills the job.
-# Right (promises.md: saves go on while the store is down): it waits. With CONTROL=1 the store takes writes.
+# Right (faults.md: saves go on while the store is down): it waits. With CONTROL=1 the store takes writes.
 # Needs: nftables iproute2 util-linux gcc.
 # Takes about 120 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts own-network local

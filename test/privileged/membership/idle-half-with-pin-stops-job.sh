@@ -2,7 +2,7 @@
 # Four nodes in four racks have a pin that cannot be drained, since the store takes no more checkpoints. Its log and lease can still be written.
 # The network splits the nodes in halves for good. One half has the leader and no rank. The other has the whole job. Each has all of the pin.
 # Wrong: the idle half keeps the lease for a drain that fails, and the job's half saves nothing more.
-# Right (promises.md: saves go on while the store is down, and half of the nodes form a new cluster): the job saves.
+# Right (faults.md: saves go on while the store is down, and half of the nodes form a new cluster): the job saves.
 # With CONTROL=1 the checkpoint is not pinned.
 . "$(dirname "$0")/../../lib/lib.sh" own-network agents
 new_store; store_made=1

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The leader's rack, which is usually the spares', loses a tenth of its packets, for good.
 # Wrong: the leader keeps the lead until Raft happens to depose it, and the saves crawl until then.
-# Right (operate.md): the rack is called sick, the lead goes to another, and the job saves on.
+# Right (faults.md): the rack is called sick, the lead goes to another, and the job saves on.
 # With CONTROL=1 the rack loses all of its packets.
 . "$(dirname "$0")/../../lib/lib.sh" own-network lossy
 within 120 ask status "int(j['leader'][4:]) // 2" >home || no_setup "no leader"

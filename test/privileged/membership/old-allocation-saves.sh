@@ -1,7 +1,7 @@
 #!/bin/bash
 # The nodes of an allocation stand still and lose their way to the store. A new allocation takes the job over and makes step 100 durable.
 # The old nodes wake. Their run, which has been replaced, is told again and again that its checkpoints are saved, with IDs lower than one
-# that is already durable, and their `kedge status` agrees. None of them can ever be restored. promises.md lists this as a limit.
+# that is already durable, and their `kedge status` agrees. None of them can ever be restored. faults.md lists this as a limit.
 # Right (promises 5 and 9: "a run that a newer run has replaced commits nothing"): no save is reported to the old run.
 # CONTROL=1: the old nodes can reach the store when they wake. FIREWALL=1: while they stand still, a firewall refuses connections to them.
 . "$(dirname "$0")/../../lib/lib.sh" served

@@ -3,7 +3,7 @@
 # (here, namespaces with their own network and host name), as when a one-node batch job is submitted twice.
 # Wrong: the first run's agent listens on 127.0.0.1. The second finds that port closed on its own machine, takes the cluster for dead although
 # its lease beats, and claims the store. The first does the same in return, and the two jobs end each other's runs.
-# Right (promises.md, "A second allocation starts on a store that is in use"): the second refuses, and the first is not disturbed.
+# Right (chains.md, "Taking a job over"): the second refuses, and the first is not disturbed.
 # With CONTROL=1 both are on the same machine.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 new_store

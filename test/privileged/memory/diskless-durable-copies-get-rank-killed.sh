@@ -2,7 +2,7 @@
 # Two --diskless nodes, and no fault. One has 1 GiB. The job saves 64 MiB on each twice, and waits until both checkpoints are durable.
 # The rank there then grows slowly, by 16 MiB every 0.1 s, to 800 MiB.
 # Wrong: the agent keeps its 256 MiB of copies, though the store has them all, and the kernel kills the rank.
-# Right (promise 7: "It gives memory back as the job nears its memory limit"; memory.md): the rank lives.
+# Right (promise 7: "It gives memory back as the job nears its memory limit"; diskless.md): the rank lives.
 # With CONTROL=1 the agents have disks. Needs cgroup v1.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts confined
 cat >"$T/job.c" <<'C'

@@ -2,7 +2,7 @@
 # Agents have --disk at the size that the manual asks for. Four pins wait for a slow store and fill it. One node's disk then dies.
 # Wrong: the pins reach the store, but the files that the dead disk cannot delete go on counting against --disk. The node never tries
 # a write, so it never finds its disk sick. Every later checkpoint of the whole job is skipped, with the advice to raise --disk.
-# Right (promises.md, "A node's disk hangs, fails..."; operate.md: "A node does without a disk that fails... so saving goes on").
+# Right (promises.md, "A node's disk hangs, fails..."; faults.md: "A node does without a disk that fails... so saving goes on").
 # With CONTROL=1 the disk dies as well, but with two pins on it. With HANG=1 it hangs instead.
 # Needs root, for an ext4 image in a mount namespace of its own.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents

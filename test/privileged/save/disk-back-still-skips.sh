@@ -2,7 +2,7 @@
 # Two racks, the documented --memory (1.25 times the state), and a slow store. One node's disk hangs for 9 s during one save, and is
 # well from then on. The node has given up the disk for that bundle, has no memory for a second copy, and never tries the disk again.
 # So the bundle keeps the rank's only buffer, and every checkpoint of the job is skipped until the store has it: a whole drain.
-# Right (docs/operate.md: the node "tries its disk again at each checkpoint"): saving goes on once the disk is back.
+# Right (faults.md: the node "tries its disk again at each checkpoint"): saving goes on once the disk is back.
 # CONTROL=1 leaves the disk alone. Needs root, for a loop mount and fsfreeze.
 # Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts local

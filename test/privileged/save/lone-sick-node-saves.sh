@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two nodes in two racks have the --memory that memory.md asks for, and a slow store. One disk writes only 2 MB/s, which would take a copy in 13 s.
 # Wrong: the node gives the write up after 5 s, again and again, though the copy has nowhere else to go. So it saves nothing until the drain has ended.
-# Right (operate.md: "saving goes on"): the next checkpoint is saved. Needs cgroup v1 and a loop device.
+# Right (faults.md: "saving goes on"): the next checkpoint is saved. Needs cgroup v1 and a loop device.
 # CONTROL=1: the disk is not slowed.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts agents
 export KEDGE_SNAPSHOT=copy KB=$((24 << 10))

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Four nodes in two racks have the memory that memory.md asks for (1.25 times the state and a little), and a slow store.
 # One node's disk hangs. That node can put its copies nowhere, so every checkpoint of the job is skipped until a whole drain has ended.
-# Right (operate.md: "another node makes the synced copy, so saving goes on"): checkpoints are still saved. The other node of its rack
+# Right (faults.md: "another node makes the synced copy, so saving goes on"): checkpoints are still saved. The other node of its rack
 # has a sound disk. Needs a loop device.
 # CONTROL=1: the disk does not hang.
 # Takes about 70 s.

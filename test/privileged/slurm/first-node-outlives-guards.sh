@@ -2,7 +2,7 @@
 # The spare dies, which costs nothing. Later the first rack dies. Kedge's two guards were on just those nodes, and
 # a lost guard is never replaced, so nobody requeues the job. It holds its last node, empty, until its time limit.
 #
-# Right (run.md: "If that is the first node, Kedge requeues the job"): the job goes back into the queue.
+# Right (slurm.md: "If that is the first node, Kedge requeues the job"): the job goes back into the queue.
 # CONTROL=1 leaves the spare alive.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A firewall drops all datagrams between nodes. Racks of 3, 5 and 4 nodes work, and one of 5 has the spares. The first then loses a third of its packets.
 # Wrong: the loss is never found. Saves all but stop until the rack has held up several checkpoints.
-# Right (operate.md): the rack is called sick for its loss, and the job goes on with spares. With CONTROL=1 there is no firewall.
+# Right (faults.md): the rack is called sick for its loss, and the job goes on with spares. With CONTROL=1 there is no firewall.
 # Takes about 160 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks

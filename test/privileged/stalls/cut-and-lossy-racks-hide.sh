@@ -1,7 +1,7 @@
 #!/bin/bash
 # Racks of 3, 4, 5 and 2 nodes. The first cannot reach the second and the third, and is called sick. The last then loses a fifth of its packets.
 # Wrong: each fault hides the other. The last is never blamed, and the first is called well again.
-# Right (operate.md): both are called sick. With CONTROL=1 there is no cut.
+# Right (faults.md): both are called sick. With CONTROL=1 there is no cut.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks
 job_on 3,4,5,2 2; await leader_is_idle

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Pins that a slow store has yet to take fill the disk of one node of four. All disks are alike, and well.
 # Wrong: each skipped call counts against that node, or one that waits for it. That one is called sick, and `kedge run` would relaunch the job without it.
-# Right (operate.md: a node is sick only for a trouble that the others would not have): the calls are skipped, and nobody is sick.
+# Right (faults.md: a node is sick only for a trouble that the others would not have): the calls are skipped, and nobody is sick.
 # With CONTROL=1 the disks are large enough.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 disk=6MiB; ! control || disk=100MiB

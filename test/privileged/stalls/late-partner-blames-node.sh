@@ -1,7 +1,7 @@
 #!/bin/bash
 # Six diskless nodes have a rank each. The first comes 7 s late to each call.
 # Wrong: the copy that it takes waits for its own snapshot, so the sender is called sick too, and would need a second spare.
-# Right (operate.md: it is what "holds up checkpoints" that is sick): no other node is.
+# Right (faults.md: it is what "holds up checkpoints" that is sick): no other node is.
 # With CONTROL=1 no rank is late.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=8192

@@ -2,7 +2,7 @@
 # Five racks of four nodes, of which four are spares. The leader's rack loses its uplink for under two seconds, at first the spares' rack.
 # The link returns just as the leader gives up its sessions, and before the voters have elected another. That is tried up to eight times.
 # Wrong: the leader commits that every other node is down. `kedge run` ends the job, and gives healthy nodes' ranks to the rack that flapped.
-# Right (operate.md: it is what "comes and goes" that is replaced): no node of another rack loses its rank.
+# Right (faults.md: it is what "comes and goes" that is replaced): no node of another rack loses its rank.
 # With CONTROL=1 a rack without the lead loses its uplink.
 # Takes about 70 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local

@@ -2,7 +2,7 @@
 # Racks of 14, 1, 1 and 1 nodes, and the last two nodes are spares. One working node of the large rack loses 15% of its packets.
 # A node takes eight peers at most, all in other racks, so a part of the large rack has no soundings at all.
 # Wrong: the node is never called sick, so it is not replaced, and every checkpoint waits for it.
-# Right (operate.md: a node that "loses packets" is sick; and is replaced): a spare takes its rank within a minute.
+# Right (faults.md: a node that "loses packets" is sick; and is replaced): a spare takes its rank within a minute.
 # With CONTROL=1 the lossy node is one of that rack which is sounded.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job runs on three racks of six nodes, with no spare. One node loses the path to the leader's rack, and to no other.
 # Wrong: the node is said to lose packets, and the lead stays where that node cannot reach it. The job stands still for as long as the cut lasts.
-# Right (operate.md: a node that "cannot reach some domains" is sick; and without spares "the job keeps running there"): the job saves again within a minute.
+# Right (faults.md: a node that "cannot reach some domains" is sick; and without spares "the job keeps running there"): the job saves again within a minute.
 # With CONTROL=1 the node's whole rack loses that path.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks

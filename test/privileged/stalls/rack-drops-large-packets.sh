@@ -1,7 +1,7 @@
 #!/bin/bash
 # Three working racks of four nodes, and a rack of spares. One rack's uplink drops all large packets, as with a wrong MTU.
 # Wrong: heartbeats and soundings pass, so nothing is called sick until three calls have run out --attempt-deadline. Meanwhile nothing is saved.
-# Right (operate.md: a domain that "holds up checkpoints" is replaced): the job saves again within 150 s.
+# Right (faults.md: a domain that "holds up checkpoints" is replaced): the job saves again within 150 s.
 # With CONTROL=1 it drops all packets.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Three racks of five nodes, and one with a spare. A firewall stops the first's connections with the second and the third, but no datagrams.
 # Wrong: some of its nodes keep only partners that they cannot reach, and hardly anything is saved.
-# Right (operate.md): their copies go to the leader's rack, and the job gets its pace back. With CONTROL=1 the wall is only towards the second.
+# Right (faults.md): their copies go to the leader's rack, and the job gets its pace back. With CONTROL=1 the wall is only towards the second.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks
 wall() { drop "$(between "$1" "$2")" "meta l4proto tcp"; }

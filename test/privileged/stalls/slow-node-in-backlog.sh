@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job makes a required call every second, and does not wait for it. One node's link turns so thin that each of its bundles takes about 4 s.
 # Wrong: the other nodes' times include their wait for its earlier saves, so it never stands out, and keeps its rank.
-# Right (operate.md: a node that "holds up checkpoints" is sick, and is replaced): a spare takes its rank.
+# Right (faults.md: a node that "holds up checkpoints" is sick, and is replaced): a spare takes its rank.
 # With CONTROL=1 the job waits for each save.
 # Takes about 60 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local

@@ -2,7 +2,7 @@
 # Racks of four, two and two nodes. The last has the spares, and so the lead. Connections between it and the rack of four fail, though datagrams pass.
 # The middle rack reaches both, and the job needs no node of the last.
 # Wrong: the soundings show no fault, so the lead stays with the spares. The four count as down, and the job stands still for as long as that lasts.
-# Right (operate.md: a domain that "cannot reach some domains" is sick; and the lead moves away): the job saves again within a minute.
+# Right (faults.md: a domain that "cannot reach some domains" is sick; and the lead moves away): the job saves again within a minute.
 # With CONTROL=1 the datagrams are dropped too.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Racks of 2, 3 and 2 nodes, and 2 spares in a fourth, one of which leads. Its agent is stopped for 0.7 s at a time, too briefly for an election.
 # Wrong: it keeps the lead, and each save takes seconds for as long as that lasts.
-# Right (operate.md): the lead moves. With CONTROL=1 it is stopped for good.
+# Right (faults.md): the lead moves. With CONTROL=1 it is stopped for good.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks
 job_on 2,3,2,2 2; await leader_is_idle

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Three working racks of four nodes, and a rack of four spares. One rank has 8 MiB and the others 8 KiB. Its rack's uplink drops to 8 Mbit/s.
 # Wrong: each save now takes 9 s and not 0.1 s, but that is put down to the shard's size. Nothing is called sick, and the spares stay idle.
-# Right (operate.md: a domain that "holds up checkpoints" is replaced): the job has its pace again within 90 s.
+# Right (faults.md: a domain that "holds up checkpoints" is replaced): the job has its pace again within 90 s.
 # With CONTROL=1 every rank has 2 MiB.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks

@@ -3,7 +3,7 @@
 # The server answers reads of the lease, its most used key, with 503 SlowDown for
 # a while. The leader's renewals all succeed. A second allocation is started by mistake, without --take-over.
 # Wrong: it takes the unread lease for one that stands still, and claims the store. The live job is ended, and its saved step 20 is forgotten.
-# Right (promises.md): "Without --take-over, its agents refuse to start", or they wait.
+# Right (chains.md): "Without --take-over, its agents refuse to start", or they wait.
 # With CONTROL=1 the server refuses nothing.
 . "$(dirname "$0")/../../lib/lib.sh" agents ruled
 export KB=2048 TRY=15 KEDGE_REQUIRED_TIMEOUT=15

@@ -2,7 +2,7 @@
 # A job runs on ten racks of two nodes, with no spare. One rack loses the path to the leader's rack, and to no other.
 # Each node sounds only a few peers, so some pairs of racks exchange no soundings. This is such a pair.
 # Wrong: the cut is never diagnosed and the lead stays. The rack counts as down, and the job stands still for as long as the cut lasts.
-# Right (operate.md: a domain that "cannot reach some domains" is sick; and the lead moves away): the job saves again within a minute.
+# Right (faults.md: a domain that "cannot reach some domains" is sick; and the lead moves away): the job saves again within a minute.
 # With CONTROL=1 the cut is between the leader's rack and one that it does sound.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local
 need racks

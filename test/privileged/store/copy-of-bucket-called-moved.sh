@@ -2,7 +2,7 @@
 # A job's store is a bucket. The user drains it, and copies it to a directory, to branch an experiment off at step 10. The original job goes on,
 # and its allocation ends ahead of the drain. The branch then starts on the same nodes. The bucket is still there, and the agents can reach it.
 # Wrong: the agents refuse. They say that the store has moved, and tell the user to rename or delete the original job's only copies of step 30.
-# Right (promises.md: "A copy of the store counts as a job of its own"): the branch resumes from step 10.
+# Right (store.md: "A copy of the store counts as a job of its own"): the branch resumes from step 10.
 # With CONTROL=1 the copy is under another prefix.
 . "$(dirname "$0")/../../lib/lib.sh" agents minio
 start_minio

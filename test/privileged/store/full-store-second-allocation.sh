@@ -2,7 +2,7 @@
 # Allocation A runs a job. The store's file system is full (other files fill it), so A goes on saving to its nodes, as promised.
 # A second allocation, B, is started on the same store by mistake.
 # Wrong: A cannot rewrite its lease, so B takes the store for free, claims it with the reserve, and ends A's run. B's restore gives the old durable step.
-# Right (promises.md, "A second allocation starts on a store that is in use"): B's agents refuse to start, and A goes on saving.
+# Right (chains.md, "Taking a job over"): B's agents refuse to start, and A goes on saving.
 # With CONTROL=1 the store is not full.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 mkdir $T/fs; truncate -s 48M $T/img; mkfs.ext4 -q -m0 -b 4096 $T/img && mount -o loop $T/img $T/fs || no_setup "no loop device"

@@ -2,7 +2,7 @@
 # A job takes a pin at step 20, which the store log records, and its allocation is killed before a slow store has the pin.
 # Before giving the nodes up, the operator checks the store with `kedge list`, `kedge verify` and `kedge status`, with no agents running.
 # Wrong: none of them mentions the pin, and `verify` exits with 0, though the log names it. With any agents, it is listed as lost and `verify` gives 7.
-# Right (promise 13; promises.md: "The pin is listed as lost until they return"): one of them names the pin, or `verify` fails.
+# Right (promise 13; retention.md: "The pin is listed as lost until they return"): one of them names the pin, or `verify` fails.
 # With CONTROL=1 agents run on other nodes.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 start() { agent "$1"0 r0 "${@:2}" --nodes 2 --restore-wait 5s; agent "$1"1 r1 "${@:2}" --nodes 2 --restore-wait 5s; up 2; }

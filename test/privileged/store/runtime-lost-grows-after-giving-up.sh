@@ -1,7 +1,7 @@
 #!/bin/bash
 # A job crashes, and `kedge run` gives up. The agents go on running.
 # Wrong: all the time from then on is booked as relaunches, so the runtime lost keeps growing.
-# Right (K4; operate.md: "Time queued, stopped or suspended stands apart").
+# Right (K4; status.md: "Time queued, stopped or suspended stands apart").
 # With CONTROL=1 the job finishes.
 . "$(dirname "$0")/../../lib/lib.sh" pair dashboard
 pair_up || no_setup "no agents"

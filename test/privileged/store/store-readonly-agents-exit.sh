@@ -2,7 +2,7 @@
 # The store's file system is remounted read-only, as after an error on its server. The job goes on saving in two racks.
 # Then one rack dies, the one with two of the three voters. A new cluster has to wait for the store, but the other
 # rack's agents do not wait: they all exit. They are --diskless here, so what was saved is lost with one domain.
-# Right (promise 1, and "The store is down" in promises.md): they wait, and once the store is back the restore gives step 200.
+# Right (promise 1, and "The store is down" in faults.md): they wait, and once the store is back the restore gives step 200.
 # CONTROL=1: the same outage and the same loss, but the store's calls fail because its directory is away.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts local
 C=$T S=$T/store
