@@ -21,7 +21,7 @@ var (
 
 func TestLinksInTheManualResolve(t *testing.T) {
 	var pages []string
-	for _, pattern := range []string{"README.md", "CHANGELOG.md", "docs/*.md", "docs/reference/*.md"} {
+	for _, pattern := range []string{"README.md", "CHANGELOG.md", "journal/README.md", "docs/*.md", "docs/reference/*.md"} {
 		found, err := filepath.Glob(filepath.Join(root, pattern))
 		require.NoError(t, err)
 		require.NotEmpty(t, found, pattern)
