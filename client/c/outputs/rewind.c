@@ -134,11 +134,16 @@ static int has_mark(const struct past *p, int version, struct mark mark, bool *s
 
 bool kdg_begins_with_mark(const char *name, int fd, struct mark mark) { return has_mark(&(struct past){.fd = fd, .name = name}, 0, mark, &(bool){0}) > 0; }
 
+int kdg_quietly(int fd) {
+  if (fd >= 0) fcntl(fd, F_SETFL, O_NONBLOCK | O_NOATIME); /* only the file's owner may */
+  return fd;
+}
+
 int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDGE_ERROR_BYTES]) {
   *text = 0, *info = (struct stat){0};
   /* Another rank's probe counts as no file. Only root can open one. */
   if ((*fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0 && errno == EACCES && !stat(path, info) && !kdg_is_probe(info)) *fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
-  if (*fd >= 0 && fstat(*fd, info)) return kdg_output_error(text, "measure", path);
+  if (kdg_quietly(*fd) >= 0 && fstat(*fd, info)) return kdg_output_error(text, "measure", path);
   if (kdg_is_probe(info) || (*fd < 0 && errno == ENOENT)) return kdg_close(fd), *info = (struct stat){0}, KEDGE_OK;
   if (*fd < 0) return kdg_output_error(text, "open", path);
   return S_ISREG(info->st_mode) ? KEDGE_OK : kdg_say(text, KEDGE_EINVAL, "the output \"%s\" is not a plain file; do not give it as an output", path);

@@ -36,6 +36,7 @@ int kdg_renew_output(const char *path, int64_t launch, char text[KEDGE_ERROR_BYT
 
 /* The steps of kdg_mark_output. A missing file gives an fd of -1, and no error. */
 int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDGE_ERROR_BYTES]);
+int kdg_quietly(int fd); /* returns that descriptor, whose reads then leave the access time alone: see seed.c */
 int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]);
 bool kdg_begins_with_mark(const char *name, int fd, struct mark mark);
 /* Adds up to `most` more of the marked bytes to the chain, and returns how many. */

@@ -10,7 +10,7 @@
 #include <inttypes.h>
 #include <sys/mman.h>
 
-enum { SEED_NOTE_BYTES = 24 };
+enum { SEED_NOTE_BYTES = 24, UNREAD_AGE_S = 3600, SHORT_SEED_BYTES = 4096 };
 
 static bool has_own_entry(const char *path) {
   struct stat info;
@@ -50,7 +50,7 @@ static int open_spare(const struct run_file *b, struct stat *info) {
   return fd;
 }
 
-/* The seed needs no sync, since every launch gets a new one. */
+/* The seed needs no sync, since every launch gets a new one. Its access time is set back, to show whether the program reads it. */
 static bool copy_spare(const struct run_file *b, int spare, int64_t bytes) {
   struct stat info;
   int output = open(b->aside, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
@@ -58,6 +58,7 @@ static bool copy_spare(const struct run_file *b, int spare, int64_t bytes) {
   kdg_close(&output);
   if (seed < 0) return false;
   bool copied = kdg_copy_bytes(spare, 0, bytes, seed, 0);
+  if (!lstat(b->seed_note, &info)) futimens(seed, (struct timespec[]){{.tv_sec = info.st_mtime - 2 * UNREAD_AGE_S}, {.tv_nsec = UTIME_OMIT}});
   if (!close(seed) && copied) return true;
   int error = errno;
   return unlink(b->place), errno = error, false;
@@ -98,7 +99,7 @@ static int open_to_match(const struct run_file *b, int own) {
     bool linked = !link(staged, b->place);
     if (unlink(staged) || !linked) return -1;
   }
-  int fd = open(b->place, O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
+  int fd = kdg_quietly(open(b->place, O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   if (fd >= 0 && (fstat(fd, &info) || !kdg_is_fed_file(b, &info))) kdg_close(&fd), errno = ESTALE;
   return fd;
 }
@@ -134,23 +135,75 @@ static bool copy_word(void *to, const void *from) {
 
 void kdg_drop_sign(struct feed *f) {
   if (f->sign) munmap(f->sign, kdg_page());
-  f->sign = NULL;
+  if (f->first_sign) munmap(f->first_sign, kdg_page());
+  f->sign = f->first_sign = NULL;
 }
 
 /* The kernel drops a private copy of a page that is cut from its file, even if the same bytes are then written again. */
+static bool sign_page(const struct feed *f, int fd, uint64_t offset, void **sign) {
+  void *page = mmap(NULL, kdg_page(), PROT_READ | PROT_WRITE, MAP_PRIVATE, fd, (off_t)kdg_down(offset, kdg_page()));
+  *sign = page == MAP_FAILED ? NULL : page;
+  return *sign && copy_word(*sign, &f->sign_value);
+}
+
+static bool was_cut(const struct feed *f, const void *sign) {
+  uint64_t value;
+  return copy_word(&value, sign) ? value != f->sign_value : errno == EFAULT;
+}
+
 bool kdg_set_sign(struct feed *f, int fd) {
-  void *page = mmap(NULL, kdg_page(), PROT_READ | PROT_WRITE, MAP_PRIVATE, fd, (off_t)kdg_down((uint64_t)f->skipped - 1, kdg_page()));
-  f->sign = page == MAP_FAILED ? NULL : page, f->sign_value = kdg_random();
-  return f->sign && copy_word(f->sign, &f->sign_value);
+  f->sign_value = kdg_random();
+  return sign_page(f, fd, 0, &f->first_sign) && sign_page(f, fd, (uint64_t)f->skipped - 1, &f->sign);
 }
 
 /* The page does not show rows that were written over their equals, but then the file has changed and has not grown. */
 bool kdg_was_begun_anew(const struct feed *f, const struct stat *info) {
-  uint64_t value;
   if (!f->sign) return false;
   bool touched = info->st_mtim.tv_sec != f->modified.tv_sec || info->st_mtim.tv_nsec != f->modified.tv_nsec;
-  if (touched && info->st_size == f->skipped && f->skipped == f->base) return true;
-  return copy_word(&value, f->sign) ? value != f->sign_value : errno == EFAULT;
+  return (touched && info->st_size == f->skipped && f->skipped == f->base) || was_cut(f, f->sign);
+}
+
+/* Nothing shows that a unit has written the saved rows over themselves and gone on. But rows that repeat have no header,
+ * so a launch without them is right whether the unit appends or not. */
+bool kdg_may_repeat_seed(const struct run_file *b, const struct stat *info) {
+  const struct feed *f = &b->feed;
+  char rows[2 * SHORT_SEED_BYTES];
+  bool has_first_rows = f->sign && f->taken == f->skipped && info->st_size > f->skipped;
+  if (!has_first_rows || f->was_open || b->unit <= DIRECT_UNIT || f->skipped > SHORT_SEED_BYTES) return false;
+  const size_t saved = (size_t)f->skipped;
+  ssize_t bytes = pread(f->fd, rows, 2 * saved, 0);
+  if (bytes <= f->skipped) return false;
+  if (memmem(rows + 1, (size_t)bytes - 1, rows, saved)) return true;
+  memcpy(rows + saved, rows, saved);
+  return memmem(rows + 1, 2 * saved - 2, rows, saved) != NULL;
+}
+
+/* Kedge then reads the seed itself, since some file systems record no reads. */
+static bool is_unread(const struct run_file *b, const struct stat *info) {
+  struct stat note, now;
+  if (lstat(b->seed_note, &note) || info->st_atime > note.st_mtime - UNREAD_AGE_S) return false;
+  int fd = open(b->place, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  bool recorded = fd >= 0 && read(fd, &(char){0}, 1) >= 0 && !fstat(fd, &now) && now.st_atime > info->st_atime;
+  kdg_close(&fd);
+  return recorded;
+}
+
+/* A formatted unit ends its file after whatever it writes, so no saved row follows a new first line. */
+static bool has_new_first_line(const struct run_file *b) {
+  char line[SHORT_SEED_BYTES];
+  int own = b->unit == FORMATTED_UNIT ? open(b->file, O_RDONLY | O_CLOEXEC) : -1;
+  ssize_t bytes = own < 0 ? 0 : pread(own, line, kdg_min(sizeof line, (uint64_t)b->feed.base), 0);
+  const char *end = bytes > 0 ? memchr(line, '\n', (size_t)bytes) : NULL;
+  bool is_new = end && kdg_common_bytes(b->feed.fd, own, end - line + 1) <= end - line;
+  kdg_close(&own);
+  return is_new;
+}
+
+/* A program that has dropped all the saved rows without reading them cannot have copied any. */
+bool kdg_has_only_new_rows(const struct run_file *b, const struct stat *info) {
+  const struct feed *f = &b->feed;
+  if (!f->first_sign || f->taken != f->skipped || b->heard.other_write) return false;
+  return (was_cut(f, f->first_sign) || has_new_first_line(b)) && is_unread(b, info);
 }
 
 /* Its first rows cannot be told from saved ones that it has copied, so this launch saves nothing. */
@@ -159,7 +212,7 @@ int kdg_make_bare(const struct run_file *b, char *text) {
   int fd = kdg_create_like(kdg_name_beside(b, "bare", bare), -1);
   if (fd < 0) return KEDGE_OK;
   close(fd), kdg_sync_directory(bare);
-  kdg_say(text, KEDGE_EUNSAFE, "the program has rewritten the saved rows of --output \"%s\" after its restore; run the job again. While %s exists, "
+  kdg_say(text, KEDGE_EUNSAFE, "the program may have rewritten the saved rows of --output \"%s\" after its restore; run the job again. While %s exists, "
           "each launch begins without that file, and all that the program then writes is added, even a header", b->name, bare);
   return kdg_ask_for_relaunch(text), KEDGE_EUNSAFE;
 }

@@ -70,7 +70,7 @@ int kdg_check_not_held(const struct run_file *b, char *text) {
 static bool is_earlier_runs_file(const struct run_file *b) {
   char path[RUN_FILE_PATH_BYTES];
   struct stat info;
-  int spare = open(kdg_name_left_spare(b, path), O_RDONLY | O_CLOEXEC | O_NONBLOCK), file = open(b->place, O_RDONLY | O_CLOEXEC);
+  int spare = open(kdg_name_left_spare(b, path), O_RDONLY | O_CLOEXEC | O_NONBLOCK), file = kdg_quietly(open(b->place, O_RDONLY | O_CLOEXEC));
   bool same = kdg_has_stamp(file) || (spare >= 0 && !fstat(spare, &info) && kdg_are_equal(spare, 0, file, 0, info.st_size));
   kdg_close(&spare);
   kdg_close(&file);
