@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/adapt/watched"
@@ -39,20 +40,39 @@ type watchedSet struct {
 	written time.Time
 }
 
-// roster has the names of the nodes that have run the program.
-type roster []string
+const watchFailure = "--watch: "
+
+// roster remembers a watched job's launches.
+type roster struct {
+	names []string     // of the nodes that have run the program
+	vain  atomic.Int32 // how many launches in a row have failed by themselves with nothing saved, since the last new node
+}
 
 // note takes a launch, and reports whether it lacks a node that may still have ranks.
 func (r *roster) note(p supervisor.Plan) bool {
-	if len(*r) == 0 && p.Renew {
-		*r = roster{""} // for those of an earlier `kedge run`
+	known := len(r.names)
+	if known == 0 && p.Renew {
+		r.names = []string{""} // for those of an earlier `kedge run`
 	}
 	for _, node := range p.Nodes {
-		*r = append(*r, node.Name)
+		r.names = append(r.names, node.Name)
 	}
-	slices.Sort(*r)
-	*r = slices.Compact(*r)
-	return len(*r) > len(p.Nodes)
+	slices.Sort(r.names)
+	if r.names = slices.Compact(r.names); len(r.names) > known {
+		r.vain.Store(0)
+	}
+	return len(r.names) > len(p.Nodes)
+}
+
+// noteEnd counts a launch that was not killed by a signal.
+func (r *roster) noteEnd(e supervisor.Exit, hasSaved bool) {
+	const signalled = 128 // as a shell gives it
+	hasGivenStatus := e.Code > 0 && e.Code < signalled
+	if hasSaved {
+		r.vain.Store(0)
+	} else if hasGivenStatus || strings.HasPrefix(e.Failure, watchFailure) {
+		r.vain.Add(1)
+	}
 }
 
 // launchWatched returns a job that puts the checkpoint back, runs the program, and saves its sets.
@@ -65,7 +85,9 @@ func (s *site) launchWatched(p supervisor.Plan, env []string) *process.Job {
 		// At SIGTERM, srun would kill the watchers before they have given hidden outputs their names back.
 		w := &watchers{Job: process.New(process.Options{Gentle: true, Trusted: lostNodes && s.inSlurm(), Orphaned: s.slurm.Adopter()})}
 		defer w.stop()
+		before := s.lastSet.Load()
 		e := s.runWatched(ctx, w, p, env, lostNodes)
+		s.roster.noteEnd(e, s.lastSet.Load() != before)
 		// A relaunch need not wait for watchers that only read. With a node lost, they take seconds to end.
 		if e.Failure == "" || !w.reading {
 			w.stop()
@@ -77,7 +99,7 @@ func (s *site) launchWatched(p supervisor.Plan, env []string) *process.Job {
 func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, env []string, lostNodes bool) supervisor.Exit {
 	failed := func(err error) supervisor.Exit {
 		final := slices.Contains([]errcode.Code{errcode.Invalid, errcode.Mismatch, errcode.Unsafe}, errcode.CodeOf(err))
-		return supervisor.Exit{Failure: "--watch: " + err.Error(), Code: -1, Final: final}
+		return supervisor.Exit{Failure: watchFailure + err.Error(), Code: -1, Final: final}
 	}
 	// No fence keeps the last launch's ranks from the files.
 	if !s.slurm.AwaitOrphans(ctx, s.NodeWait) {
@@ -94,8 +116,9 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 	lookouts, ended := s.postLookouts(ctx, p, env), ctx.Done()
 	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.Run, Store: s.Store, Files: files, Ranks: len(p.ByRank()),
 		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.turn(), LostNodes: lostNodes,
-		Saving: func(step int64, written time.Time) error { return s.noteSaving(ended, watchedSet{step, written}) },
-		Say:    func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
+		Unhidden: int(s.roster.vain.Load()) >= max(s.MaxFailures-1, 1), // it is the last try
+		Saving:   func(step int64, written time.Time) error { return s.noteSaving(ended, watchedSet{step, written}) },
+		Say:      func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
 	if err != nil {
 		return failed(err)
 	}

@@ -7,3 +7,7 @@ This is what remains of [another bug](batched-output-called-finished.md). The fi
 **Why it is open.** Until the next batch, the two files are exactly those of a model with a file for each month. It takes a set between the second file's first row and the first file's next batch, and a resume from that set. To fail when a finished file grows would also stop a right program with rare rows. A sound rule needs the user to say which patterns are series.
 
 **An attempt that was not kept.** A flag, `--output-series`, gave that word, and without it a set waited for a later record as in 0.6.0. The script then passed. But a model with a file for each month again saved nothing after its first month unless its user knew of the flag, and such models are far more common than numbered probes that are written in batches. A refusal at the launch of every numbered pattern that says neither way was not tried.
+
+**What was done.** The status is no longer 0. A checkpoint lists the files that it took for finished. If the held rows came before the failure, the restore keeps them. If a resumed program adds to such a file, the job ends with 70 and names both ways on. `test/e2e/watch/finished-probe-grows.sh` has both.
+
+**The limit.** The script's first 17 steps leave byte for byte the files of a monthly model. A rule that saves that model saves this one, and the rows are then only in a dead process. See [observing instead of guessing](../observing-users-files.md).

@@ -2,6 +2,8 @@
 
 Script: `test/e2e/watch/fixed-name-packed-after-its-last-set.sh`. A model found it, while it fixed [the case of numbered names](month-packed-after-its-last-set.md). It shows in the same way.
 
-**Why it is open.** If the file is put back for a program that does not move it again, the next month is added to it, and its rows come twice.
+**Why it stayed open.** If the file is put back for a program that does not move it again, the next month is added to it, and its rows come twice.
 
-**The design to build.** Keep the spare, and note in the record that the file left after the set with no later record. Refuse to restore such a set until a flag says whether the program moves the file again when it resumes.
+**The design that was planned.** Keep the spare, and note in the record that the file left after the set with no later record. Refuse to restore such a set until a flag says whether the program moves the file again when it resumes.
+
+**The fix.** No flag was needed. The file is put back on trial (`watched/ended.go`), which also replaces the rule for numbered names. `test/e2e/watch/month-on-trial.sh` has the program that does not move it again. See [observing instead of guessing](../observing-users-files.md).

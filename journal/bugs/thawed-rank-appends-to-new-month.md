@@ -8,6 +8,10 @@ Script: `test/privileged/watch/thawed-rank-appends-to-new-month.sh`. A model fou
 
 The first try froze the node one row later, and was right: the restore cut the new month to nothing, left it in place, and so hid it. Losing the count of records therefore cost less than [was feared](../watched-outputs-by-rule.md#hiding-the-name).
 
-**Why it is open.** The watcher could hide a new file at its next listing, but the old rank may have written to it, or made it, by then. Only a directory of the launch's own would close that gap, and the program names its files itself.
+**Why it stayed open.** The watcher could hide a new file at its next listing, but the old rank may have written to it, or made it, by then. Only a directory of the launch's own would close that gap, and the program names its files itself.
 
-**The design to build.** The working directory for each launch that [the rename](thawed-rank-renames-live-output.md) needs would cover this too.
+**The design that was planned.** The working directory for each launch that [the rename](thawed-rank-renames-live-output.md) needs would cover this too.
+
+**The fix.** An old rank computes the same steps, so its row makes a label fall or repeat. In a launch that hides, a repeat in a file that is not hidden now ends the launch, as a fall does, and the next one hides that file. A repeat in a hidden file shows that the program writes such records itself, and turns the test off for that pattern.
+
+**What remains.** This notices the row, and does not prevent it. See [observing instead of guessing](../observing-users-files.md).

@@ -6,6 +6,10 @@ Script: `test/privileged/watch/thawed-rank-renames-live-output.sh`. A model foun
 
 **Cause.** Hiding keeps an old rank from opening a name. A rename changes only the directory, so it would work on a link too.
 
-**Why it is open.** As for [a new output](thawed-rank-appends-to-new-month.md), the old rank would have to lose its way to the directory.
+**Why it stayed open.** As for [a new output](thawed-rank-appends-to-new-month.md), the old rank would have to lose its way to the directory.
 
-**The design to build.** Run each launch in a working directory of its own, which has the outputs, and which the next launch empties and removes. An old rank's relative names then lead nowhere, for opens and renames alike. Absolute names would have to lead through the gate in `/dev/shm`. Until then, the end of a launch could fail if a hidden file with saved rows has lost its link to another output's file.
+**The design that was planned.** Run each launch in a working directory of its own, which has the outputs, and which the next launch empties and removes. An old rank's relative names then lead nowhere, for opens and renames alike. Absolute names would have to lead through the gate in `/dev/shm`. Until then, the end of a launch could fail if a hidden file with saved rows has lost its link to another output's file.
+
+**The fix.** The watchers hear the name that a hidden output is given. If that name later has a plain file with later records, and no link to the hidden file is left, the link is put back and the job returns to its checkpoint.
+
+**What remains.** Once the launch has ended, or if it began the month itself, no second copy exists, and nothing keeps an old rank from the directory. See [observing instead of guessing](../observing-users-files.md).

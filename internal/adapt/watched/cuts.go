@@ -95,7 +95,7 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 			}
 			hasRecord = offset >= known.launched
 		}
-		fell := found < before
+		fell, again := found < before, found == before
 		before = found
 		switch {
 		case offset < known.launched:
@@ -106,6 +106,9 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 		case found <= key:
 			at.beside.pass(printed, found == at.newest)
 			at.newest = found
+		}
+		if wrong == nil && again {
+			wrong = w.hiding.checkRepeat(o, label)
 		}
 		if found > key && !c.Proven {
 			c.Offset, c.Proven, next = offset, true, printed
@@ -141,14 +144,16 @@ func (w *watcher) findCuts(key string) (r report, err error) {
 			err = cmp.Or(err, o.checkSplit())
 		}
 	}
-	r.Cuts = map[string]cut{}
+	r.Cuts, w.unproven = map[string]cut{}, marks{}
 	for path := range paths {
 		c, err := w.findCut(path, key)
 		if code := errcode.CodeOf(err); err != nil && (code == errcode.Invalid || code == errcode.Unsafe || errors.Is(err, errIntruder)) {
 			return r, err
 		} else if err == nil {
 			c.Span = w.spans.of(w.matcher, path, c.Proven)
-			r.Cuts[path] = c
+			if r.Cuts[path] = c; !c.Proven {
+				w.unproven[path] = mark{Bytes: c.Offset}
+			}
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			r.Against = err.Error()
 		}

@@ -27,12 +27,13 @@ func (e events) control(do func(fd int)) {
 	}
 }
 
-func (e events) watch(path string, mask uint32) (err error) {
-	e.control(func(fd int) { _, err = unix.InotifyAddWatch(fd, path, mask) })
+// watch returns the number that the path's events have.
+func (e events) watch(path string, mask uint32) (number int, err error) {
+	e.control(func(fd int) { number, err = unix.InotifyAddWatch(fd, path, mask) })
 	if err != nil {
-		return fmt.Errorf("watch %s: %w; see fs.inotify.max_user_watches", path, err)
+		return 0, fmt.Errorf("watch %s: %w; see fs.inotify.max_user_watches", path, err)
 	}
-	return nil
+	return number, nil
 }
 
 // await returns true once there is an event, and false once the queue is closed.
@@ -45,14 +46,14 @@ func (e events) await() bool {
 }
 
 // drain visits all events so far.
-func (e events) drain(visit func(mask uint32, name string)) {
+func (e events) drain(visit func(number int, mask uint32, name string)) {
 	var buffer [4096]byte
 	for n := 1; n > 0; {
 		n = 0
 		e.control(func(fd int) { n, _ = unix.Read(fd, buffer[:]) }) // it fails when the queue is empty
 		for rest := buffer[:max(n, 0)]; len(rest) > 0; {
 			mask, length := binary.NativeEndian.Uint32(rest[4:]), binary.NativeEndian.Uint32(rest[12:])
-			visit(mask, string(bytes.TrimRight(rest[unix.SizeofInotifyEvent:][:length], "\x00")))
+			visit(int(binary.NativeEndian.Uint32(rest)), mask, string(bytes.TrimRight(rest[unix.SizeofInotifyEvent:][:length], "\x00")))
 			rest = rest[unix.SizeofInotifyEvent+length:]
 		}
 	}

@@ -141,7 +141,7 @@ func hearRenames(path string, news chan<- struct{}) (*renames, error) {
 		return nil, err
 	}
 	// The kernel would merge two renames in a row, but for the event of the old name between them.
-	if err := e.watch(filepath.Dir(path), unix.IN_MOVED_FROM|unix.IN_MOVED_TO|unix.IN_CREATE|unix.IN_DELETE_SELF|unix.IN_MOVE_SELF); err != nil {
+	if _, err := e.watch(filepath.Dir(path), unix.IN_MOVED_FROM|unix.IN_MOVED_TO|unix.IN_CREATE|unix.IN_DELETE_SELF|unix.IN_MOVE_SELF); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
 	r := &renames{path: path, events: e}
@@ -162,7 +162,7 @@ func hearRenames(path string, news chan<- struct{}) (*renames, error) {
 func (r *renames) catchUp() (version, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.events.drain(func(mask uint32, name string) {
+	r.events.drain(func(_ int, mask uint32, name string) {
 		switch {
 		case mask&unix.IN_Q_OVERFLOW != 0:
 			r.broken = errors.New("the kernel dropped news of the program's files; raise fs.inotify.max_queued_events")

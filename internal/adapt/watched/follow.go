@@ -124,7 +124,7 @@ func (s *Session) saveOneOf(ctx context.Context, finished []set) (against object
 func (s *Session) measure(ctx context.Context, finished []set) error {
 	for _, c := range slices.Backward(finished) {
 		if e := s.ledger.entries[c.key]; e.shape == nil && s.whole == nil && c.copied && s.readsFiles() {
-			files, against, err := s.inspect(ctx, c.key, nil)
+			files, against, err := s.inspect(ctx, c.key)
 			if err != nil {
 				return err
 			} else if against.why == "" {
@@ -165,7 +165,7 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 	if err := s.askForReaders(ctx); err != nil {
 		return objection{}, err
 	}
-	before, against, err := s.inspect(ctx, c.key, nil)
+	before, against, err := s.inspect(ctx, c.key)
 	if err == nil && against.why == "" {
 		against, err = s.judge(ctx, c, before)
 	}
@@ -183,7 +183,7 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 	if err != nil {
 		return against, err
 	}
-	after, against, err := s.inspect(ctx, c.key, lengths)
+	after, against, err := s.reinspect(ctx, c, lengths)
 	if err != nil {
 		return against, err
 	} else if against.why == "" && !slices.EqualFunc(before, after, alike) {
@@ -254,14 +254,9 @@ func (s *Session) lookElsewhere(ctx context.Context) error {
 	return s.Elsewhere(ctx, s.shared)
 }
 
-// inspect returns the files of a set that are in each node's care. With lengths, it also has the outputs marked.
-func (s *Session) inspect(ctx context.Context, key string, lengths []map[string]int64) (files [][]slice, against objection, err error) {
-	reports, err := s.ask(ctx, func(i int) order {
-		if lengths == nil {
-			return order{Verb: inspect, Key: key}
-		}
-		return order{Verb: reinspect, Key: key, Lengths: lengths[i]}
-	})
+// inspect returns the files of a set that are in each node's care.
+func (s *Session) inspect(ctx context.Context, key string) (files [][]slice, against objection, err error) {
+	reports, err := s.ask(ctx, func(int) order { return order{Verb: inspect, Key: key} })
 	return filesIn(reports), s.objections(reports), err
 }
 

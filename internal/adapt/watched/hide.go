@@ -33,13 +33,14 @@ const (
 
 // hiding is that of one launch, or is empty.
 type hiding struct {
-	name string   // kedge-live-ID
-	dirs []string // the shared ones that have outputs
+	name    string          // kedge-live-ID
+	dirs    []string        // the shared ones that have outputs
+	repeats map[string]bool // the patterns whose hidden files have had two records of one label
 }
 
 func newHiding(run string, m matcher, shared []string) hiding {
 	isShared := func(dir string) bool { return slices.Contains(shared, dir) }
-	return hiding{fmt.Sprintf("%s%016x", livePrefix, xxh3.HashString(run)), where(m.output.dirs(), isShared)}
+	return hiding{fmt.Sprintf("%s%016x", livePrefix, xxh3.HashString(run)), where(m.output.dirs(), isShared), map[string]bool{}}
 }
 
 func (h hiding) pass(i int) string { return fmt.Sprintf("/dev/shm/%s-%d", h.name, i) }
@@ -136,6 +137,44 @@ func unhidden(path string) string {
 		return filepath.Join(path, "../..", filepath.Base(path))
 	}
 	return path
+}
+
+// checkRepeat takes a record with the label of the one before it. An old rank computes the same steps as the live one,
+// so whatever it adds to a file that the launch has begun makes a label fall or repeat. The next launch hides that file.
+func (h hiding) checkRepeat(file outputFile, label string) error {
+	if !slices.Contains(h.dirs, file.dir) || h.repeats[file.text] {
+		return nil
+	} else if isLink(file.path) {
+		h.repeats[file.text] = true
+		return nil
+	}
+	return fmt.Errorf("%w: %s has two records of %s", errIntruder, file.path, label)
+}
+
+// checkRenamed fails if the program has renamed a hidden output, and a later file has then been renamed over it, as by an old rank that ends the same month.
+// The link comes back first. If that rename was the program's own, it is done again after the restore.
+func (h hiding) checkRenamed(w *watcher) error {
+	_, renamed := w.departures.since("")
+	for name, output := range renamed {
+		file := fileOf(w.matcher, output)
+		files := filepath.Join(file.dir, h.name)
+		if refreshName(name); !slices.Contains(h.dirs, file.dir) || isLink(name) {
+			continue
+		}
+		hidden := placeOf(files, filepath.Base(output))
+		last := outputFile{file.output, hidden}.lastRecord(stampOf(hidden).Bytes).key
+		if last == "" || (outputFile{file.output, name}).firstKey() <= last {
+			continue
+		} else if links, err := linksThrough(gateOf(files)); err != nil || links[filepath.Base(output)] != "" {
+			continue
+		} else if os.Mkdir(filepath.Join(files, waitingLinks, waitingLinks), private) != nil {
+			continue // another watcher has heard the same, or the launch is ending
+		}
+		gate, _ := vfs.Abs(gateOf(files))
+		_, err := w.moveAside(map[string][]string{"": {name}})
+		return cmp.Or(err, os.Symlink(filepath.Join(gate, filepath.Base(output)), name), fmt.Errorf("%w: a later file has been renamed over %s", errIntruder, name))
+	}
+	return nil
 }
 
 var errIntruder = errors.New("a rank of a lost node may have written to an output, which the next launch cuts back")

@@ -30,6 +30,15 @@ func (o outputFile) eachRecord(from int64, visit func(rowStart) bool) (end int64
 	return o.scanFile(from, func(r rowStart) bool { return r.unclear || visit(r) })
 }
 
+// firstKey is "" if the file has no record, or cannot be read.
+func (o outputFile) firstKey() (key string) {
+	_, _ = o.eachRecord(0, func(r rowStart) bool {
+		key = r.key
+		return false
+	})
+	return key
+}
+
 // laterRecord finds where a restore cuts an output that has no mark, which is at its first record after a set.
 // With no set, only records up to 0 belong to the start.
 func (o outputFile) laterRecord(key string) (offset int64, label string, err error) {

@@ -89,7 +89,7 @@ func (w *watcher) awaitReader(paths []string) (err error) {
 	w.given = identify(paths)
 	w.readers, err = newEvents()
 	for _, path := range paths {
-		_ = w.readers.watch(path, w.readings()|unix.IN_ONESHOT) // a file that cannot be watched costs at most a pin
+		_, _ = w.readers.watch(path, w.readings()|unix.IN_ONESHOT) // a file that cannot be watched costs at most a pin
 	}
 	return err
 }
@@ -99,7 +99,7 @@ func (w *watcher) sawReader() bool {
 	defer w.readers.Close()
 	// In this order, a mapping that ends meanwhile is not missed.
 	read := w.mapsRestored()
-	w.readers.drain(func(mask uint32, _ string) { read = read || mask&w.readings() != 0 })
+	w.readers.drain(func(_ int, mask uint32, _ string) { read = read || mask&w.readings() != 0 })
 	return read
 }
 

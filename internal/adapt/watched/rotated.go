@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -14,13 +13,14 @@ import (
 
 // A program may rename or pack an output, as at a month's end, before the set that counts its rows has been saved.
 // So the watcher holds each output open, and makes a spare of one that leaves its name with records from both sides of a set.
-// It does the same for a file of a series that ends at a set, since the program may pack that file only as it begins the next.
+// It does the same for a file that ends at a set, since the program may pack that file only as it begins the next. See ended.go.
 
 // rotations has the outputs in one node's care.
 type rotations struct {
 	node     *watcher
 	held     map[string]*os.File
-	launched map[uint64]mark // what each was when the launch began, by inode
+	launched map[uint64]mark     // what each was when the launch began, by inode
+	outlived map[string][]string // by a set's key: the outputs that were held, and have left since
 }
 
 // look follows a listing of the sets.
@@ -34,7 +34,9 @@ func (r *rotations) look() (err error) {
 		_, isListed := slices.BinarySearch(paths, path)
 		if gone, replaced := unlisted == nil && !isListed, unseen == nil && !os.SameFile(was, now); gone || replaced {
 			delete(r.held, path)
-			err = cmp.Or(err, r.node.lister.list()) // a set may have come just before the move
+			// A set may have come just before the move.
+			err = cmp.Or(err, r.node.lister.list(), r.node.endings.judge(r.node, path, fmt.Sprint("/proc/self/fd/", f.Fd())))
+			delete(r.node.endings, path)
 			r.keep(path, f)
 			delete(r.node.marked, path) // a new file may now get its inode's number
 			f.Close()
@@ -57,9 +59,18 @@ func (r *rotations) cover(key string) (against string, err error) {
 	if err := cmp.Or(r.node.hiding.checkAdmitted(), r.look()); err != nil {
 		return "", err
 	}
-	r.countEnded(key)
+	// A file has not ended at a set if the next one under its name has rows from before that.
+	for output, m := range r.node.marks {
+		for _, c := range r.node.spares.of[output] {
+			if slices.Contains(c.endsAt, key) && fileOf(r.node.matcher, output).lastRecord(m.Bytes).key != "" {
+				delete(c.lengths, key)
+			}
+		}
+	}
 	if unkept := r.node.spares.cover(key, r.node.marks); unkept != nil {
 		against = unkept.Error() // there may be room for a later set
+	} else {
+		r.node.endings.carry(&r.node.spares, key)
 	}
 	return against, nil
 }
@@ -71,7 +82,7 @@ func (r *rotations) keep(output string, f *os.File) {
 	var bytes, records int64
 	end, unread := fileOf(m, output).scan(f, 0, func(row rowStart) bool {
 		for ; len(keys) > 0 && keys[0] < row.key; keys = keys[1:] {
-			if records > 0 {
+			if r.outlived[keys[0]] = append(r.outlived[keys[0]], output); records > 0 {
 				c.lengths[keys[0]], c.until, bytes = row.offset, keys[0], row.offset
 			}
 		}
@@ -82,20 +93,15 @@ func (r *rotations) keep(output string, f *os.File) {
 		c.lengths[keys[i]], c.until, bytes = math.MaxInt64, keys[i], math.MaxInt64
 	}
 	opened := fmt.Sprint("/proc/self/fd/", f.Fd())
-	if unread == nil && records > 0 && isNumbered(fileOf(m, output)) {
-		if c.endsAt = r.setsOutlived(opened, keys); len(c.endsAt) > 0 {
-			c.until, bytes = slices.Max(c.endsAt), end
+	for _, key := range r.setsOutlived(opened, keys) {
+		if r.outlived[key] = append(r.outlived[key], output); unread == nil && records > 0 {
+			c.lengths[key], c.endsAt, c.until, bytes = end, append(c.endsAt, key), key, end
 		}
 	}
-	c.wanted = bytes
 	counted, _, _ := markOf(opened, bytes)
 	if isBack := counted.Bytes == bytes && counted.describes(output); bytes > 0 && !isBack && r.node.spares.add(output, c) == nil {
 		_ = c.fill(opened, counted)
 	}
-}
-
-func isNumbered(file outputFile) bool {
-	return file.isSeries() && dateInName.MatchString(filepath.Base(file.path))
 }
 
 // setsOutlived returns those of the sorted keys whose sets were begun while a file still had its name.
@@ -115,24 +121,4 @@ func (r *rotations) setsOutlived(opened string, keys []string) (outlived []strin
 		}
 	}
 	return outlived
-}
-
-// countEnded has a set count each file that ended at it, if the program has since gone on to another name of that series.
-// A name that is used again is left out: its program might not move it a second time, and would add the next month to it.
-func (r *rotations) countEnded(key string) {
-	w, all := r.node, newSeries(r.node.matcher)
-	hasLeft := func(c *spare) bool { return c.lengths != nil }
-	for path := range w.marks {
-		if !slices.ContainsFunc(w.spares.of[path], hasLeft) {
-			all.goesOnTo(located{path: path}, w.spans[path])
-		}
-	}
-	for output, copies := range w.spares.of {
-		_, isUsedAgain := w.marks[output]
-		for _, c := range copies {
-			if !isUsedAgain && slices.Contains(c.endsAt, key) && all.newest[all.idOf(located{path: output})] > key {
-				c.lengths[key] = c.wanted
-			}
-		}
-	}
 }

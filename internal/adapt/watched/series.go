@@ -73,10 +73,7 @@ func (known spans) of(m matcher, path string, hasLater bool) span {
 	if now.File = m.output.idOf(real); !hasLater {
 		now.Last = file.lastRecord(now.read.Bytes).key
 	}
-	_, _ = file.eachRecord(0, func(r rowStart) bool {
-		now.First = r.key
-		return false
-	})
+	now.First = file.firstKey()
 	known[path] = now
 	return now
 }

@@ -35,6 +35,7 @@ type Config struct {
 	Elsewhere func(ctx context.Context, shared []string) error
 	Turn      firststart.Turn
 	LostNodes bool // ranks of an earlier launch may live on where no watcher can end them
+	Unhidden  bool // the outputs keep their plain names even so, since the program may be failing at the links
 }
 
 // Node is where a watcher runs, as Serve under that name. Nodes may share a Link.
@@ -274,7 +275,9 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.LostNodes && len(s.output) > 0 {
+	if mayIntrude := s.LostNodes && len(s.output) > 0; mayIntrude && s.Unhidden {
+		s.Say("the job keeps failing while its outputs are links, which plain gzip refuses, so this launch leaves them as ordinary files; use gzip -f")
+	} else if mayIntrude {
 		s.hiding = newHiding(s.Run, s.matcher, s.shared)
 		_, err := s.askAll(ctx, hide)
 		if err = cmp.Or(err, s.hiding.admit()); err != nil { // the job's script may run where no watcher does

@@ -74,11 +74,13 @@ func (r *record) respell(m matcher) {
 	for i, dir := range r.Dirs {
 		r.Dirs[i] = respelled(dir)
 	}
-	all := marks{}
-	for path, at := range r.Marks {
-		all[respelled(path)] = at
+	for _, saved := range []*marks{&r.Marks, &r.Instead, &r.Finished} {
+		all := marks{}
+		for path, at := range *saved {
+			all[respelled(path)] = at
+		}
+		*saved = all
 	}
-	r.Marks = all
 }
 
 // reaches reports whether a pattern takes a place for part of a set, by the place's own name or by its real one.

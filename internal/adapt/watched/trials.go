@@ -22,9 +22,10 @@ type trials struct {
 // restoredOutput is such an output.
 type restoredOutput struct {
 	mark
-	first   rowStart // the first record that was cut
-	further []string // the keys of those after it
-	bare    bool     // its saved bytes have no record, so it may have been made after the set, and be made again
+	first    rowStart // the first record that was cut
+	further  []string // the keys of those after it
+	finished bool     // the checkpoint took it for a finished file of a series, which has no rows in any buffer
+	bare     bool     // its saved bytes have no record, so it may have been made after the set, and be made again
 }
 
 // note comes before the rewind, and notes the records that are about to be cut.
@@ -41,9 +42,13 @@ func (t *trials) note(all marks, key string) (err error) {
 			}
 			all[path] = o.mark
 		}
+		if _, wasFinished := t.node.saved.Finished[path]; wasFinished && !t.node.Flushed && t.node.endings[path] == nil {
+			o.mark, o.finished = t.withLateRows(path, m, key)
+			m, all[path] = o.mark, o.mark
+		}
 		// The rewind reports a file that cannot be read.
 		firstRecord, _ := fileOf(t.node.matcher, path).eachRecord(0, func(rowStart) bool { return false })
-		o.bare = m.Bytes > 0 && firstRecord >= m.Bytes
+		o.bare = t.node.endings[path] != nil || m.Bytes > 0 && firstRecord >= m.Bytes
 		_, _ = fileOf(t.node.matcher, path).eachRecord(m.Bytes, func(r rowStart) bool {
 			if r.key > key && o.first.key == "" {
 				o.first = r
@@ -55,6 +60,21 @@ func (t *trials) note(all marks, key string) (err error) {
 		t.restored[path] = o
 	}
 	return nil
+}
+
+// withLateRows extends the mark of a file that passed for finished, if the rows that its program held back have come since.
+func (t *trials) withLateRows(path string, m mark, key string) (whole mark, isFinished bool) {
+	var hasLate, hasLater bool
+	end, _ := fileOf(t.node.matcher, path).eachRecord(m.Bytes, func(r rowStart) bool {
+		hasLater = r.key > key
+		hasLate = hasLate || !hasLater
+		return !hasLater
+	})
+	if whole, _, err := markOf(path, end); hasLate && hasLater && err == nil && m.describes(path) {
+		whole.Summed, whole.Chain = m.Summed, m.Chain
+		return whole, false
+	}
+	return m, true
 }
 
 // The answers to --output-again.
@@ -110,6 +130,13 @@ func (t *trials) begin(key string) (notes []string, err error) {
 
 // judge ends the trial of the outputs that pass it. One that has no new record yet may still be opened, so its trial goes on.
 func (t *trials) judge() error {
+	for path := range t.node.endings {
+		if t.node.rotations.held[path] == nil || stampOf(path).Inode == t.node.marked[path].Inode { // any other is judged as it is let go
+			if err := t.node.endings.judge(t.node, path, path); err != nil {
+				return err
+			}
+		}
+	}
 	for _, path := range slices.Sorted(maps.Keys(t.restored)) {
 		o := t.restored[path]
 		was, isSameFile := t.node.marked[path]
@@ -137,6 +164,9 @@ func (t *trials) judge() error {
 		})
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
+		} else if o.finished && next.key > t.node.lister.start {
+			return errcode.New(errcode.Unsafe, "the checkpoint took %s for a finished file of a series, but the program has added to it, so it may lack rows that were held back. "+
+				"If the program writes each row at once, give --output-flushed. Otherwise give that file an --output of its own, and roll back to a step that it has a record of", path)
 		} else if slices.Contains(o.further, next.key) {
 			return errDisorder(t.node.LostNodes, "the restore cut %s at its record of %s, but the program went on with that of %s, and the rows between are now only in a cut; "+
 				"have the mark match a label in the sets' units, or run again if you have made it write less often", path, o.first.label, next.label)

@@ -44,7 +44,10 @@ type watcher struct {
 	trials     trials
 	rotations  rotations
 	spares     spares
-	observing  bool // the program may have started
+	endings    endings
+	departures *departures   // nil unless this node listens
+	begun      chan struct{} // a new output has been heard of
+	observing  bool          // the program may have started
 	inspected  inspection
 	verdicts   map[string]verdict  // by key
 	searches   map[string]searches // by output
@@ -54,6 +57,7 @@ type watcher struct {
 	staged     staging
 	last       savedSet
 	marks      map[string]mark // of the outputs in this node's care, at the last set
+	unproven   marks           // those that had no later record then
 	marked     map[string]stamp
 	recounts   map[string]recount
 }
@@ -78,8 +82,9 @@ func newWatcher() *watcher {
 	w := &watcher{news: make(chan struct{}, 1), signing: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}, rewound: map[string]int64{}}
 	w.connect = func(o client.Options) (keeper, error) { return client.Open(o) }
 	w.processes = func() []string { return processesOf(w.Run) }
-	w.rotations = rotations{node: w, held: map[string]*os.File{}, launched: map[uint64]mark{}}
+	w.rotations = rotations{node: w, held: map[string]*os.File{}, launched: map[uint64]mark{}, outlived: map[string][]string{}}
 	w.spares.of, w.spans = map[string][]*spare{}, spans{}
+	w.endings, w.begun = endings{}, make(chan struct{}, 1)
 	w.vacate = w.awaitLeavers
 	return w
 }
@@ -121,6 +126,8 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 			return
 		case <-w.news:
 			r.Stirred = true
+		case <-w.begun:
+			err = w.rotations.look()
 		case <-w.poll:
 			r, err = w.lookAround()
 		case o := <-orders:
@@ -147,6 +154,7 @@ func (w *watcher) close() {
 	if w.renames != nil {
 		w.renames.events.Close()
 	}
+	w.departures.close()
 	if w.k != nil {
 		_ = w.k.Close() // each checkpoint was waited for
 	}
@@ -155,7 +163,7 @@ func (w *watcher) close() {
 // lookAround tells the Session when to look at the sets. It rests at least four times as long as it works.
 func (w *watcher) lookAround() (r report, err error) {
 	began := time.Now()
-	err = cmp.Or(w.lister.list(), w.rotations.look())
+	err = cmp.Or(w.lister.list(), w.hiding.checkRenamed(w), w.rotations.look())
 	if w.matcher.naming == byRename {
 		if now := stampOf(w.matcher.fixedName()); now != w.present {
 			w.present, w.lister.changed = now, began
@@ -223,6 +231,8 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		if err == nil && r.Against == "" {
 			r.Against, err = w.rotations.cover(o.Key)
 		}
+		r.Left, _ = w.departures.since(o.Key)
+		r.Held, err = w.rotations.outlived[o.Key], cmp.Or(w.hiding.checkRenamed(w), err)
 	case confirm:
 		return w.confirm(o.Key), nil
 	case commit:
@@ -271,6 +281,12 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	} else if w.renames, err = hearRenames(w.matcher.fixedName(), w.news); err == nil {
 		r.Version, err = w.version()
 	}
+	if len(w.matcher.output) > 0 && w.matcher.naming != byRename {
+		var deaf error
+		if w.departures, deaf = hearDepartures(w.matcher, w.begun); deaf != nil {
+			r.Notes = append(r.Notes, "cannot hear of outputs that come and go within seconds: "+deaf.Error())
+		}
+	}
 	if err == nil && len(l.own) > 0 {
 		_, err = w.lookAround()
 	}
@@ -298,7 +314,7 @@ func (w *watcher) list(ended bool) (r report, err error) {
 		if w.Done == "" { // which lets a program finish a set late
 			r.Behind = cmp.Or(r.Behind, q.fallen)
 		}
-		if err = w.trials.judge(); err == nil && w.LostNodes && l.floor != "" {
+		if err = cmp.Or(w.hiding.checkRenamed(w), w.rotations.look(), w.trials.judge()); err == nil && w.LostNodes && l.floor != "" {
 			_, err = w.findCuts(l.floor) // no save may follow the last rows
 		}
 		w.spares.dropNeedless()
@@ -312,6 +328,8 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 		return r, nil
 	}
 	maps.DeleteFunc(w.verdicts, func(key string, _ verdict) bool { return key <= floor })
+	maps.DeleteFunc(w.rotations.outlived, func(key string, _ []string) bool { return key <= floor })
+	w.departures.release(floor)
 	for _, s := range w.searches {
 		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })
 	}

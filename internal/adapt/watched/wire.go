@@ -111,6 +111,8 @@ type report struct {
 	Checker string          // check: the one that ran
 	Open    map[fileID]bool // listOpen
 	Cuts    map[string]cut  // search: of the outputs in its care
+	Left    []string        // reinspect: the outputs that it has heard leave their names since the set
+	Held    []string        // and those in its care that it had open when they did
 	Newest  string          // lookOut: a file
 	Age     time.Duration   // of its last change
 
