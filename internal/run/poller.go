@@ -32,6 +32,8 @@ type poller struct {
 	failed  supervisor.Failure
 	counted string // the run of the last failure that the supervisor has counted
 	nodes   int
+	exam    uint64
+	blames  []*pb.Blame
 	watches bool
 	lastSet func() *watchedSet
 }
@@ -88,7 +90,7 @@ func (p *poller) poll(ctx context.Context) (*pb.Status, error) {
 		err    error
 	}
 	replies, open := make(chan reply), 0
-	launcher := &pb.Launcher{Name: p.name, AgeMs: time.Since(p.started).Milliseconds(), Watches: p.watches, Nodes: uint32(max(0, p.nodes)),
+	launcher := &pb.Launcher{Name: p.name, AgeMs: time.Since(p.started).Milliseconds(), Watches: p.watches, Exam: p.exam, Blames: p.blames, Nodes: uint32(max(0, p.nodes)),
 		FailedRun: p.failed.Run, Failure: strings.ToValidUTF8(p.failed.Cause, "?"), FailuresInARow: uint32(p.failed.InARow)}
 	question := &pb.Command{Verb: pb.Command_STATUS, Brief: true}
 	if !p.guest {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/control/timing"
@@ -32,9 +34,10 @@ type post struct {
 // poster writes posts to the store in order, and never holds up a relaunch: a newer one replaces one that waits.
 type poster struct {
 	next            chan post
-	startUp         atomic.Int64               // as in pb.Notice
-	closed          atomic.Bool                // likewise
-	reached         atomic.Pointer[pb.Outcome] // likewise
+	startUp         atomic.Int64                // as in pb.Notice
+	closed          atomic.Bool                 // likewise
+	reached         atomic.Pointer[pb.Outcome]  // likewise
+	blames          atomic.Pointer[[]*pb.Blame] // likewise
 	latest          post
 	mute            bool // it writes nothing
 	done, abandoned chan struct{}
@@ -48,6 +51,7 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 	}
 	p := &poster{next: make(chan post, 1), done: make(chan struct{}), abandoned: make(chan struct{})}
 	p.startUp.Store(before.GetStartUpMs())
+	p.blames.Store(new(before.GetBlames()))
 	go func() {
 		defer close(p.done)
 		defer st.Close()
@@ -67,7 +71,7 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waits.PostTimeout)
 			n := &pb.Notice{State: due.state, Reason: strings.ToValidUTF8(due.reason, "?"), RanksStay: ranksStay(), Strays: due.strays,
-				StartUpMs: p.startUp.Load(), Left: due.left, Closed: p.closed.Load(), Reached: p.reached.Load(), Offered: due.offered}
+				StartUpMs: p.startUp.Load(), Left: due.left, Closed: p.closed.Load(), Reached: p.reached.Load(), Offered: due.offered, Blames: *p.blames.Load()}
 			if n.Left == nil && facts.NewestDurable(due.last).GetId() < before.GetLeft().GetId() {
 				n.Left = before.Left
 			}
@@ -99,6 +103,14 @@ func (p *poster) post(next post) {
 // timeStartUp repeats the latest post, if a start-up has just been timed.
 func (p *poster) timeStartUp(took time.Duration) {
 	if ms := took.Milliseconds(); ms > 0 && p.startUp.Swap(ms) != ms {
+		p.post(p.latest)
+	}
+}
+
+// noteBlames repeats the latest post, if there is one and the cases against nodes have changed.
+func (p *poster) noteBlames(blames []*pb.Blame) {
+	same := slices.EqualFunc(*p.blames.Swap(&blames), blames, func(a, b *pb.Blame) bool { return proto.Equal(a, b) })
+	if !same && p.latest.state != "" && p.latest.written == nil {
 		p.post(p.latest)
 	}
 }

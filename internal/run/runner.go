@@ -98,6 +98,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	r.poster.mute = config.Errand
 	if before != nil {
 		config.Left, config.EndedAt, config.Interrupted = before.Left, &before.Id, before.State != jobstate.Finished
+		config.Blames = before.Blames
 		config.Unfinished, config.Reached = config.Interrupted && !before.Closed, before.Reached
 	}
 	r.name = strings.ToLower(rand.Text()[:10])
@@ -215,6 +216,8 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		r.site.reserve.order(ctx, o, d.Shortage, &background)
 		r.site.reserve.shed(d.Surplus)
 		r.noteFailures(s.History().Failure)
+		r.exam, r.blames = s.History().Exam, s.History().Blames
+		r.poster.noteBlames(r.blames)
 		r.nodes = len(r.site.hosts()) - len(o.Removed)
 		r.site.heard.Store(s.History().Last)
 		r.poster.timeStartUp(s.History().StartUp)

@@ -36,6 +36,7 @@ type site struct {
 	limit      *slurm.TimeLimit  // nil outside a Slurm job, whoever starts the ranks
 	reserve    *reserve          // nil outside an ensemble
 	step       *slurm.Step       // of the last launch
+	origin     *mpi.OriginReader // likewise, or nil
 	allocation string            // of the agents that it started, or would have
 	alone      bool              // the job and its one agent are on this machine
 	emit       func(Event)

@@ -79,7 +79,10 @@ func (s *site) overShell() bool { return s.local == nil && len(s.Shell) > 0 }
 
 func (s *site) startProgram(p supervisor.Plan, env []string) (*process.Job, error) {
 	s.step = s.slurm.NewStep(s.launcher == mpi.Script)
-	j := process.New(process.Options{Gentle: s.launcher != mpi.None, Orphaned: s.slurm.Adopter(), Explain: s.step.Explain})
+	s.origin = s.originReader(p)
+	step, origin := s.step, s.origin
+	explain := func(e supervisor.Exit) supervisor.Exit { return origin.Explain(step.Explain(e)) }
+	j := process.New(process.Options{Gentle: s.launcher != mpi.None, Orphaned: s.slurm.Adopter(), Explain: explain})
 	if s.launcher != mpi.None || !s.overShell() {
 		mark, err := j.StartSweeper(s.Kedge, p.Run)
 		if err != nil {
@@ -97,6 +100,15 @@ func (s *site) startProgram(p supervisor.Plan, env []string) (*process.Job, erro
 	}
 	j.Started()
 	return j, nil
+}
+
+// originReader returns nil if the launcher's messages are not to be read. A script's ranks may not print into a pipe if it has outputs.
+func (s *site) originReader(p supervisor.Plan) *mpi.OriginReader {
+	plainOnly := s.launcher == mpi.Script && len(s.Watch.Output) > 0
+	if !p.Suspicious || s.launcher == mpi.None || plainOnly {
+		return nil
+	}
+	return &mpi.OriginReader{}
 }
 
 func (s *site) startRanks(j *process.Job, p supervisor.Plan, env []string) error {
@@ -123,7 +135,7 @@ func (s *site) startRanks(j *process.Job, p supervisor.Plan, env []string) error
 			feed = process.FeedTether
 		}
 		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), s.Stdout, s.Stderr
-		return j.Add(fmt.Sprintf("rank %d on %s", rank, node.Name), cmd, func() error { return feed(j, in, cmd, start) })
+		return j.AddRank(rank, node.Name, cmd, func() error { return feed(j, in, cmd, start) })
 	}
 	if s.local != nil {
 		return local.StartEach(len(nodes), startRank)
@@ -205,6 +217,9 @@ func (s *site) startLauncher(j *process.Job, p supervisor.Plan, env []string) er
 	cmd.Stdout, cmd.Stderr = s.Stdout, s.Stderr
 	if s.inSlurm() && (len(s.NoRetry) > 0 || s.step.HasParts()) {
 		cmd.Stderr = io.MultiWriter(s.step, s.Stderr)
+	}
+	if s.origin != nil {
+		cmd.Stderr = io.MultiWriter(s.origin, cmd.Stderr)
 	}
 	return j.Add(filepath.Base(s.Command[0]), cmd, func() error { return process.FeedHere(j, s.input, cmd, cmd.Start) })
 }

@@ -13,10 +13,10 @@ import (
 )
 
 func TestTheSupervisorReadsNoClockAndDoesNoIO(t *testing.T) {
-	imports := regexp.MustCompile(`^"(cmp|errors|fmt|maps|math|os|slices|strings|syscall|time|.*/(proto|pb|errcode|rankenv|ranks|floats|health|placement|waits|topology|facts))"$`)
+	imports := regexp.MustCompile(`^"(cmp|errors|fmt|maps|math|os|regexp|slices|strings|syscall|time|.*/(proto|pb|errcode|rankenv|ranks|floats|health|placement|waits|topology|facts|blame))"$`)
 	impure := regexp.MustCompile(`^(os\.|syscall\.|fmt\.(Print|Fprint|Scan)|time\.(Now|Since|Until|Sleep|After|Tick|New))`)
 	values := regexp.MustCompile(`^(os\.Signal$|syscall\.SIG)`)
-	for _, name := range []string{"supervisor", "facts"} {
+	for _, name := range []string{"supervisor", "facts", "blame"} {
 		paths, _ := filepath.Glob(filepath.Join(root, launch, name, "*.go"))
 		require.NotEmpty(t, paths)
 		for _, path := range paths {

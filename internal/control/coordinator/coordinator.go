@@ -198,6 +198,7 @@ func (c *Coordinator) Size() int { return c.fleet.Size() }
 // Command starts an operator's request. Its answer comes in an Output.
 func (c *Coordinator) Command(id uint64, command *pb.Command) {
 	c.clock.Hear(command.Launcher)
+	c.sender.Examine(command.Launcher.GetExam())
 	c.desk.Take(id, command)
 }
 

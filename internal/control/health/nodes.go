@@ -171,6 +171,7 @@ func suspects(s *pb.Status) []Suspect {
 		for _, n := range nodes {
 			name := n.Hello.GetName()
 			one := suspect(n, skips[name], attempts, slices.Contains(waitingFor, name), bereaved <= few || few > 0 && name == firstBereaved)
+			one.noteEviction(s)
 			if whole.weight += one.weight; !dead && one.weight > 0 {
 				all = append(all, one)
 			}

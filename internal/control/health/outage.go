@@ -32,7 +32,7 @@ type Silence struct {
 func (s *Silence) Error() string {
 	lines := append(s.flaws(), s.Cause.Error())
 	if s.Notice != nil {
-		lines = slices.Insert(lines, 0, s.told())
+		lines = slices.Concat([]string{s.told()}, evictions(s.Notice), lines)
 	}
 	return strings.Join(lines, "\n")
 }

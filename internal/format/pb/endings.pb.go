@@ -79,7 +79,10 @@ type Endings_Failure struct {
 	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"` // what opened was, once the run had
 	Run           string                 `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
 	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Restore       bool                   `protobuf:"varint,4,opt,name=restore,proto3" json:"restore,omitempty"` // it failed to restore; otherwise, a rank left without kedge_close
+	Restore       bool                   `protobuf:"varint,4,opt,name=restore,proto3" json:"restore,omitempty"`               // it failed to restore; otherwise, a rank left without kedge_close
+	DiedNs        int64                  `protobuf:"varint,300,opt,name=died_ns,json=diedNs,proto3" json:"died_ns,omitempty"` // by the job's clock, when the first rank here did so
+	Ranks         uint32                 `protobuf:"varint,301,opt,name=ranks,proto3" json:"ranks,omitempty"`                 // that had opened the run here
+	Mismatch      string                 `protobuf:"bytes,302,opt,name=mismatch,proto3" json:"mismatch,omitempty"`            // why a rank's last restore failed, if the program and the checkpoint do not fit each other
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,19 +145,43 @@ func (x *Endings_Failure) GetRestore() bool {
 	return false
 }
 
+func (x *Endings_Failure) GetDiedNs() int64 {
+	if x != nil {
+		return x.DiedNs
+	}
+	return 0
+}
+
+func (x *Endings_Failure) GetRanks() uint32 {
+	if x != nil {
+		return x.Ranks
+	}
+	return 0
+}
+
+func (x *Endings_Failure) GetMismatch() string {
+	if x != nil {
+		return x.Mismatch
+	}
+	return ""
+}
+
 var File_endings_proto protoreflect.FileDescriptor
 
 const file_endings_proto_rawDesc = "" +
 	"\n" +
-	"\rendings.proto\x12\x05kedge\"\xbc\x01\n" +
+	"\rendings.proto\x12\x05kedge\"\x8b\x02\n" +
 	"\aEndings\x12\x16\n" +
 	"\x06opened\x18\x01 \x01(\x04R\x06opened\x122\n" +
-	"\bfailures\x18\x02 \x03(\v2\x16.kedge.Endings.FailureR\bfailures\x1ae\n" +
+	"\bfailures\x18\x02 \x03(\v2\x16.kedge.Endings.FailureR\bfailures\x1a\xb3\x01\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
-	"\arestore\x18\x04 \x01(\bR\arestoreB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\arestore\x18\x04 \x01(\bR\arestore\x12\x18\n" +
+	"\adied_ns\x18\xac\x02 \x01(\x03R\x06diedNs\x12\x15\n" +
+	"\x05ranks\x18\xad\x02 \x01(\rR\x05ranks\x12\x1b\n" +
+	"\bmismatch\x18\xae\x02 \x01(\tR\bmismatchB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_endings_proto_rawDescOnce sync.Once

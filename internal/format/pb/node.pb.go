@@ -553,6 +553,7 @@ type Report struct {
 	LateBeats     uint32                 `protobuf:"varint,141,opt,name=late_beats,json=lateBeats,proto3" json:"late_beats,omitempty"` // of the last eight, those for which the process woke late
 	Retired       *Retired               `protobuf:"bytes,160,opt,name=retired,proto3" json:"retired,omitempty"`
 	Endings       *Endings               `protobuf:"bytes,170,opt,name=endings,proto3" json:"endings,omitempty"`
+	Exam          *Exam                  `protobuf:"bytes,300,opt,name=exam,proto3" json:"exam,omitempty"` // the last
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +682,13 @@ func (x *Report) GetRetired() *Retired {
 func (x *Report) GetEndings() *Endings {
 	if x != nil {
 		return x.Endings
+	}
+	return nil
+}
+
+func (x *Report) GetExam() *Exam {
+	if x != nil {
+		return x.Exam
 	}
 	return nil
 }
@@ -2036,6 +2044,7 @@ type Orders struct {
 	StoreGranted bool     `protobuf:"varint,6,opt,name=store_granted,json=storeGranted,proto3" json:"store_granted,omitempty"`
 	StoreReads   uint32   `protobuf:"varint,95,opt,name=store_reads,json=storeReads,proto3" json:"store_reads,omitempty"` // with that: how many requests it may have under way
 	DamageSeen   uint64   `protobuf:"varint,7,opt,name=damage_seen,json=damageSeen,proto3" json:"damage_seen,omitempty"`
+	Exam         uint64   `protobuf:"varint,300,opt,name=exam,proto3" json:"exam,omitempty"`                             // as in Launcher
 	IntervalMs   int64    `protobuf:"varint,8,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // advice: checkpoint this often
 	Keep         uint32   `protobuf:"varint,9,opt,name=keep,proto3" json:"keep,omitempty"`
 	Job          string   `protobuf:"bytes,10,opt,name=job,proto3" json:"job,omitempty"`                          // of the saved checkpoints, if any
@@ -2151,6 +2160,13 @@ func (x *Orders) GetStoreReads() uint32 {
 func (x *Orders) GetDamageSeen() uint64 {
 	if x != nil {
 		return x.DamageSeen
+	}
+	return 0
+}
+
+func (x *Orders) GetExam() uint64 {
+	if x != nil {
+		return x.Exam
 	}
 	return 0
 }
@@ -3079,7 +3095,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x05kedge\x1a\rendings.proto\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\xcd\x03\n" +
+	"node.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\xcd\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12 \n" +
@@ -3118,7 +3134,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18\t \x01(\rR\x05nodes\x12!\n" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
-	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xab\x04\n" +
+	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xcd\x04\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -3135,7 +3151,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"late_beats\x18\x8d\x01 \x01(\rR\tlateBeats\x12)\n" +
 	"\aretired\x18\xa0\x01 \x01(\v2\x0e.kedge.RetiredR\aretired\x12)\n" +
-	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\"3\n" +
+	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\x12 \n" +
+	"\x04exam\x18\xac\x02 \x01(\v2\v.kedge.ExamR\x04exam\"3\n" +
 	"\aRetired\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\rR\x06closed\"1\n" +
@@ -3273,7 +3290,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xf4\x06\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\x89\a\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12 \n" +
@@ -3285,7 +3302,8 @@ const file_node_proto_rawDesc = "" +
 	"\vstore_reads\x18_ \x01(\rR\n" +
 	"storeReads\x12\x1f\n" +
 	"\vdamage_seen\x18\a \x01(\x04R\n" +
-	"damageSeen\x12\x1f\n" +
+	"damageSeen\x12\x13\n" +
+	"\x04exam\x18\xac\x02 \x01(\x04R\x04exam\x12\x1f\n" +
 	"\vinterval_ms\x18\b \x01(\x03R\n" +
 	"intervalMs\x12\x12\n" +
 	"\x04keep\x18\t \x01(\rR\x04keep\x12\x10\n" +
@@ -3451,11 +3469,12 @@ var file_node_proto_goTypes = []any{
 	nil,                   // 30: kedge.RoundReport.LoadedEntry
 	(*Path)(nil),          // 31: kedge.Path
 	(*Endings)(nil),       // 32: kedge.Endings
-	(*Span)(nil),          // 33: kedge.Span
-	(*Bundle)(nil),        // 34: kedge.Bundle
-	(*Atlas)(nil),         // 35: kedge.Atlas
-	(*Wish)(nil),          // 36: kedge.Wish
-	(*Versions)(nil),      // 37: kedge.Versions
+	(*Exam)(nil),          // 33: kedge.Exam
+	(*Span)(nil),          // 34: kedge.Span
+	(*Bundle)(nil),        // 35: kedge.Bundle
+	(*Atlas)(nil),         // 36: kedge.Atlas
+	(*Wish)(nil),          // 37: kedge.Wish
+	(*Versions)(nil),      // 38: kedge.Versions
 }
 var file_node_proto_depIdxs = []int32{
 	5,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
@@ -3471,47 +3490,48 @@ var file_node_proto_depIdxs = []int32{
 	31, // 10: kedge.Report.paths:type_name -> kedge.Path
 	7,  // 11: kedge.Report.retired:type_name -> kedge.Retired
 	32, // 12: kedge.Report.endings:type_name -> kedge.Endings
-	24, // 13: kedge.LastCall.outcome:type_name -> kedge.Outcome
-	33, // 14: kedge.RunReport.ranks:type_name -> kedge.Span
-	13, // 15: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
-	15, // 16: kedge.RunReport.rounds:type_name -> kedge.RoundReport
-	12, // 17: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	33, // 18: kedge.RunReport.dead:type_name -> kedge.Span
-	24, // 19: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
-	14, // 20: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	34, // 21: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	35, // 22: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
-	1,  // 23: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
-	16, // 24: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	36, // 25: kedge.RoundReport.wish:type_name -> kedge.Wish
-	30, // 26: kedge.RoundReport.loaded:type_name -> kedge.RoundReport.LoadedEntry
-	37, // 27: kedge.Holding.versions:type_name -> kedge.Versions
-	20, // 28: kedge.Usage.workplace:type_name -> kedge.Workplace
-	0,  // 29: kedge.Workplace.seating:type_name -> kedge.Seating
-	23, // 30: kedge.Orders.runs:type_name -> kedge.RunOrders
-	22, // 31: kedge.Orders.partners:type_name -> kedge.Peer
-	22, // 32: kedge.Orders.home:type_name -> kedge.Peer
-	28, // 33: kedge.Orders.tasks:type_name -> kedge.Task
-	22, // 34: kedge.Orders.neighbors:type_name -> kedge.Peer
-	22, // 35: kedge.Orders.sounded:type_name -> kedge.Peer
-	4,  // 36: kedge.Peer.disk_site:type_name -> kedge.DiskSite
-	24, // 37: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	25, // 38: kedge.RunOrders.choices:type_name -> kedge.Choice
-	14, // 39: kedge.Outcome.skip:type_name -> kedge.Skip
-	27, // 40: kedge.Choice.sources:type_name -> kedge.Source
-	26, // 41: kedge.Choice.route:type_name -> kedge.Route
-	35, // 42: kedge.Route.atlas:type_name -> kedge.Atlas
-	27, // 43: kedge.Route.sources:type_name -> kedge.Source
-	34, // 44: kedge.Source.bundle:type_name -> kedge.Bundle
-	22, // 45: kedge.Source.holders:type_name -> kedge.Peer
-	2,  // 46: kedge.Task.kind:type_name -> kedge.Task.Kind
-	27, // 47: kedge.Task.source:type_name -> kedge.Source
-	33, // 48: kedge.Task.ranks:type_name -> kedge.Span
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	33, // 13: kedge.Report.exam:type_name -> kedge.Exam
+	24, // 14: kedge.LastCall.outcome:type_name -> kedge.Outcome
+	34, // 15: kedge.RunReport.ranks:type_name -> kedge.Span
+	13, // 16: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
+	15, // 17: kedge.RunReport.rounds:type_name -> kedge.RoundReport
+	12, // 18: kedge.RunReport.modes:type_name -> kedge.ModeCount
+	34, // 19: kedge.RunReport.dead:type_name -> kedge.Span
+	24, // 20: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
+	14, // 21: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	35, // 22: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	36, // 23: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	1,  // 24: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	16, // 25: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	37, // 26: kedge.RoundReport.wish:type_name -> kedge.Wish
+	30, // 27: kedge.RoundReport.loaded:type_name -> kedge.RoundReport.LoadedEntry
+	38, // 28: kedge.Holding.versions:type_name -> kedge.Versions
+	20, // 29: kedge.Usage.workplace:type_name -> kedge.Workplace
+	0,  // 30: kedge.Workplace.seating:type_name -> kedge.Seating
+	23, // 31: kedge.Orders.runs:type_name -> kedge.RunOrders
+	22, // 32: kedge.Orders.partners:type_name -> kedge.Peer
+	22, // 33: kedge.Orders.home:type_name -> kedge.Peer
+	28, // 34: kedge.Orders.tasks:type_name -> kedge.Task
+	22, // 35: kedge.Orders.neighbors:type_name -> kedge.Peer
+	22, // 36: kedge.Orders.sounded:type_name -> kedge.Peer
+	4,  // 37: kedge.Peer.disk_site:type_name -> kedge.DiskSite
+	24, // 38: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	25, // 39: kedge.RunOrders.choices:type_name -> kedge.Choice
+	14, // 40: kedge.Outcome.skip:type_name -> kedge.Skip
+	27, // 41: kedge.Choice.sources:type_name -> kedge.Source
+	26, // 42: kedge.Choice.route:type_name -> kedge.Route
+	36, // 43: kedge.Route.atlas:type_name -> kedge.Atlas
+	27, // 44: kedge.Route.sources:type_name -> kedge.Source
+	35, // 45: kedge.Source.bundle:type_name -> kedge.Bundle
+	22, // 46: kedge.Source.holders:type_name -> kedge.Peer
+	2,  // 47: kedge.Task.kind:type_name -> kedge.Task.Kind
+	27, // 48: kedge.Task.source:type_name -> kedge.Source
+	34, // 49: kedge.Task.ranks:type_name -> kedge.Span
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3519,6 +3539,7 @@ func file_node_proto_init() {
 	if File_node_proto != nil {
 		return
 	}
+	file_blame_proto_init()
 	file_endings_proto_init()
 	file_atlas_proto_init()
 	file_fitness_proto_init()

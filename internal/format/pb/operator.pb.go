@@ -397,12 +397,14 @@ func (x *Stage) GetSlot() uint32 {
 // Launcher is what only `kedge run` knows of where the job's time goes.
 type Launcher struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	AgeMs          int64                  `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`                                  // since it started
-	FailedRun      string                 `protobuf:"bytes,2,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"`                       // the run of its last launch that failed
-	Watches        bool                   `protobuf:"varint,3,opt,name=watches,proto3" json:"watches,omitempty"`                                           // the program does not call Kedge
-	SetStep        int64                  `protobuf:"varint,4,opt,name=set_step,json=setStep,proto3" json:"set_step,omitempty"`                            // of the last of its sets whose save has begun
-	SetAgeMs       int64                  `protobuf:"varint,5,opt,name=set_age_ms,json=setAgeMs,proto3" json:"set_age_ms,omitempty"`                       // since the program wrote that
-	Name           string                 `protobuf:"bytes,200,opt,name=name,proto3" json:"name,omitempty"`                                                // which no other has
+	AgeMs          int64                  `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`            // since it started
+	FailedRun      string                 `protobuf:"bytes,2,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"` // the run of its last launch that failed
+	Watches        bool                   `protobuf:"varint,3,opt,name=watches,proto3" json:"watches,omitempty"`                     // the program does not call Kedge
+	SetStep        int64                  `protobuf:"varint,4,opt,name=set_step,json=setStep,proto3" json:"set_step,omitempty"`      // of the last of its sets whose save has begun
+	SetAgeMs       int64                  `protobuf:"varint,5,opt,name=set_age_ms,json=setAgeMs,proto3" json:"set_age_ms,omitempty"` // since the program wrote that
+	Name           string                 `protobuf:"bytes,200,opt,name=name,proto3" json:"name,omitempty"`                          // which no other has
+	Blames         []*Blame               `protobuf:"bytes,301,rep,name=blames,proto3" json:"blames,omitempty"`
+	Exam           uint64                 `protobuf:"varint,300,opt,name=exam,proto3" json:"exam,omitempty"`                                               // whenever this changes, each agent examines its ranks
 	Failure        string                 `protobuf:"bytes,201,opt,name=failure,proto3" json:"failure,omitempty"`                                          // why failed_run failed
 	FailuresInARow uint32                 `protobuf:"varint,202,opt,name=failures_in_a_row,json=failuresInARow,proto3" json:"failures_in_a_row,omitempty"` // of its launches, since the job last saved
 	Nodes          uint32                 `protobuf:"varint,203,opt,name=nodes,proto3" json:"nodes,omitempty"`                                             // that its allocation holds, with the spares and those that are down
@@ -480,6 +482,20 @@ func (x *Launcher) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Launcher) GetBlames() []*Blame {
+	if x != nil {
+		return x.Blames
+	}
+	return nil
+}
+
+func (x *Launcher) GetExam() uint64 {
+	if x != nil {
+		return x.Exam
+	}
+	return 0
 }
 
 func (x *Launcher) GetFailure() string {
@@ -759,7 +775,7 @@ var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
+	"\x0eoperator.proto\x12\x05kedge\x1a\vblame.proto\x1a\frecord.proto\x1a\n" +
 	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xe3\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
@@ -815,7 +831,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x12\n" +
-	"\x04slot\x18\x03 \x01(\rR\x04slot\"\x86\x02\n" +
+	"\x04slot\x18\x03 \x01(\rR\x04slot\"\xc2\x02\n" +
 	"\bLauncher\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x1d\n" +
 	"\n" +
@@ -824,7 +840,9 @@ const file_operator_proto_rawDesc = "" +
 	"\bset_step\x18\x04 \x01(\x03R\asetStep\x12\x1c\n" +
 	"\n" +
 	"set_age_ms\x18\x05 \x01(\x03R\bsetAgeMs\x12\x13\n" +
-	"\x04name\x18\xc8\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\x04name\x18\xc8\x01 \x01(\tR\x04name\x12%\n" +
+	"\x06blames\x18\xad\x02 \x03(\v2\f.kedge.BlameR\x06blames\x12\x13\n" +
+	"\x04exam\x18\xac\x02 \x01(\x04R\x04exam\x12\x19\n" +
 	"\afailure\x18\xc9\x01 \x01(\tR\afailure\x12*\n" +
 	"\x11failures_in_a_row\x18\xca\x01 \x01(\rR\x0efailuresInARow\x12\x15\n" +
 	"\x05nodes\x18\xcb\x01 \x01(\rR\x05nodes\"\xf1\x01\n" +
@@ -874,25 +892,27 @@ var file_operator_proto_goTypes = []any{
 	(*Finding)(nil),        // 5: kedge.Finding
 	(*RestorePlan)(nil),    // 6: kedge.RestorePlan
 	(*Span)(nil),           // 7: kedge.Span
-	(*Status)(nil),         // 8: kedge.Status
-	(*CheckpointInfo)(nil), // 9: kedge.CheckpointInfo
-	(*TierBytes)(nil),      // 10: kedge.TierBytes
+	(*Blame)(nil),          // 8: kedge.Blame
+	(*Status)(nil),         // 9: kedge.Status
+	(*CheckpointInfo)(nil), // 10: kedge.CheckpointInfo
+	(*TierBytes)(nil),      // 11: kedge.TierBytes
 }
 var file_operator_proto_depIdxs = []int32{
 	0,  // 0: kedge.Command.verb:type_name -> kedge.Command.Verb
 	3,  // 1: kedge.Command.launcher:type_name -> kedge.Launcher
 	2,  // 2: kedge.Command.stages:type_name -> kedge.Stage
 	7,  // 3: kedge.Stage.ranks:type_name -> kedge.Span
-	8,  // 4: kedge.Answer.status:type_name -> kedge.Status
-	9,  // 5: kedge.Answer.checkpoints:type_name -> kedge.CheckpointInfo
-	5,  // 6: kedge.Answer.findings:type_name -> kedge.Finding
-	6,  // 7: kedge.Answer.plan:type_name -> kedge.RestorePlan
-	10, // 8: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 4: kedge.Launcher.blames:type_name -> kedge.Blame
+	9,  // 5: kedge.Answer.status:type_name -> kedge.Status
+	10, // 6: kedge.Answer.checkpoints:type_name -> kedge.CheckpointInfo
+	5,  // 7: kedge.Answer.findings:type_name -> kedge.Finding
+	6,  // 8: kedge.Answer.plan:type_name -> kedge.RestorePlan
+	11, // 9: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -900,6 +920,7 @@ func file_operator_proto_init() {
 	if File_operator_proto != nil {
 		return
 	}
+	file_blame_proto_init()
 	file_record_proto_init()
 	file_node_proto_init()
 	file_listing_proto_init()

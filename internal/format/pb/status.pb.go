@@ -77,6 +77,7 @@ type Status struct {
 	MissedDonors    []string               `protobuf:"bytes,149,rep,name=missed_donors,json=missedDonors,proto3" json:"missed_donors,omitempty"`               // as in Ledger
 	UnsupervisedMs  int64                  `protobuf:"varint,200,opt,name=unsupervised_ms,json=unsupervisedMs,proto3" json:"unsupervised_ms,omitempty"`        // since a `kedge run` last asked for the status, or since this leader began
 	FailuresInARow  uint32                 `protobuf:"varint,201,opt,name=failures_in_a_row,json=failuresInARow,proto3" json:"failures_in_a_row,omitempty"`    // as in Launcher
+	Blames          []*Blame               `protobuf:"bytes,300,rep,name=blames,proto3" json:"blames,omitempty"`                                               // likewise
 	StartBarred     string                 `protobuf:"bytes,202,opt,name=start_barred,json=startBarred,proto3" json:"start_barred,omitempty"`                  // why the next agents would refuse to start; added by the command that asked
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -476,6 +477,13 @@ func (x *Status) GetFailuresInARow() uint32 {
 	return 0
 }
 
+func (x *Status) GetBlames() []*Blame {
+	if x != nil {
+		return x.Blames
+	}
+	return nil
+}
+
 func (x *Status) GetStartBarred() string {
 	if x != nil {
 		return x.StartBarred
@@ -649,6 +657,7 @@ type Notice struct {
 	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`                           // ranks may have outlived their launch, and no later one has taken their outputs over
 	StartUpMs     int64                  `protobuf:"varint,20,opt,name=start_up_ms,json=startUpMs,proto3" json:"start_up_ms,omitempty"` // from a launch until the ranks asked for their state, when they last restored one
 	Left          *Left                  `protobuf:"bytes,150,opt,name=left,proto3" json:"left,omitempty"`
+	Blames        []*Blame               `protobuf:"bytes,300,rep,name=blames,proto3" json:"blames,omitempty"`                                       // absent up to release 0.6.0
 	Closed        bool                   `protobuf:"varint,170,opt,name=closed,proto3" json:"closed,omitempty"`                                      // the last run came to its own end, so the job may have nothing left to do
 	Reached       *Outcome               `protobuf:"bytes,172,opt,name=reached,proto3" json:"reached,omitempty"`                                     // the newest checkpoint after the last run
 	Offered       bool                   `protobuf:"varint,171,opt,name=offered,proto3" json:"offered,omitempty"`                                    // it has stopped only for a hand-over, and the store log says whether that was made
@@ -746,6 +755,13 @@ func (x *Notice) GetStartUpMs() int64 {
 func (x *Notice) GetLeft() *Left {
 	if x != nil {
 		return x.Left
+	}
+	return nil
+}
+
+func (x *Notice) GetBlames() []*Blame {
+	if x != nil {
+		return x.Blames
 	}
 	return nil
 }
@@ -941,6 +957,7 @@ type NodeStatus struct {
 	Troubles      uint32                 `protobuf:"varint,142,opt,name=troubles,proto3" json:"troubles,omitempty"`                       // the times that it or its domain has lately been away or sick
 	Heard         bool                   `protobuf:"varint,143,opt,name=heard,proto3" json:"heard,omitempty"`                             // it is down only for a bad network, and other nodes still hear it
 	Endings       *Endings               `protobuf:"bytes,170,opt,name=endings,proto3" json:"endings,omitempty"`
+	Exam          *Exam                  `protobuf:"bytes,300,opt,name=exam,proto3" json:"exam,omitempty"`
 	Forgotten     bool                   `protobuf:"varint,200,opt,name=forgotten,proto3" json:"forgotten,omitempty"` // it has been down for so long that it is no longer a member
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1133,6 +1150,13 @@ func (x *NodeStatus) GetHeard() bool {
 func (x *NodeStatus) GetEndings() *Endings {
 	if x != nil {
 		return x.Endings
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetExam() *Exam {
+	if x != nil {
+		return x.Exam
 	}
 	return nil
 }
@@ -1687,8 +1711,8 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\x05kedge\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xbb\x0f\n" +
+	"\fstatus.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xe2\x0f\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1759,7 +1783,8 @@ const file_status_proto_rawDesc = "" +
 	"\bhandover\x18\x8e\x01 \x01(\v2\x15.kedge.HandoverStatusR\bhandover\x12$\n" +
 	"\rmissed_donors\x18\x95\x01 \x03(\tR\fmissedDonors\x12(\n" +
 	"\x0funsupervised_ms\x18\xc8\x01 \x01(\x03R\x0eunsupervisedMs\x12*\n" +
-	"\x11failures_in_a_row\x18\xc9\x01 \x01(\rR\x0efailuresInARow\x12\"\n" +
+	"\x11failures_in_a_row\x18\xc9\x01 \x01(\rR\x0efailuresInARow\x12%\n" +
+	"\x06blames\x18\xac\x02 \x03(\v2\f.kedge.BlameR\x06blames\x12\"\n" +
 	"\fstart_barred\x18\xca\x01 \x01(\tR\vstartBarredB\x0e\n" +
 	"\f_memory_modeB\x13\n" +
 	"\x11_store_free_bytesJ\x04\bP\x10Q\"e\n" +
@@ -1777,7 +1802,7 @@ const file_status_proto_rawDesc = "" +
 	"\aunasked\x18\x05 \x01(\bR\aunasked\x12#\n" +
 	"\runattended_ms\x18\x06 \x01(\x03R\funattendedMs\x12\x1d\n" +
 	"\n" +
-	"given_back\x18\a \x01(\bR\tgivenBack\"\xf8\x02\n" +
+	"given_back\x18\a \x01(\bR\tgivenBack\"\x9f\x03\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1788,7 +1813,8 @@ const file_status_proto_rawDesc = "" +
 	"ranks_stay\x18\x06 \x01(\x06R\tranksStay\x12\x16\n" +
 	"\x06strays\x18\a \x01(\bR\x06strays\x12\x1e\n" +
 	"\vstart_up_ms\x18\x14 \x01(\x03R\tstartUpMs\x12 \n" +
-	"\x04left\x18\x96\x01 \x01(\v2\v.kedge.LeftR\x04left\x12\x17\n" +
+	"\x04left\x18\x96\x01 \x01(\v2\v.kedge.LeftR\x04left\x12%\n" +
+	"\x06blames\x18\xac\x02 \x03(\v2\f.kedge.BlameR\x06blames\x12\x17\n" +
 	"\x06closed\x18\xaa\x01 \x01(\bR\x06closed\x12)\n" +
 	"\areached\x18\xac\x01 \x01(\v2\x0e.kedge.OutcomeR\areached\x12\x19\n" +
 	"\aoffered\x18\xab\x01 \x01(\bR\aoffered\x12'\n" +
@@ -1802,7 +1828,7 @@ const file_status_proto_rawDesc = "" +
 	"\x05racks\x18\x02 \x01(\rR\x05racks\x12\x18\n" +
 	"\adomains\x18\x03 \x03(\tR\adomains\x12\x14\n" +
 	"\x05fatal\x18\x04 \x03(\tR\x05fatal\x12\x1b\n" +
-	"\tall_nodes\x18\x05 \x01(\bR\ballNodes\"\xfa\x05\n" +
+	"\tall_nodes\x18\x05 \x01(\bR\ballNodes\"\x9c\x06\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -1831,7 +1857,8 @@ const file_status_proto_rawDesc = "" +
 	"sickDomain\x12\x1b\n" +
 	"\btroubles\x18\x8e\x01 \x01(\rR\btroubles\x12\x15\n" +
 	"\x05heard\x18\x8f\x01 \x01(\bR\x05heard\x12)\n" +
-	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\x12\x1d\n" +
+	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\x12 \n" +
+	"\x04exam\x18\xac\x02 \x01(\v2\v.kedge.ExamR\x04exam\x12\x1d\n" +
 	"\tforgotten\x18\xc8\x01 \x01(\bR\tforgotten\"\xea\x03\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -1932,15 +1959,17 @@ var file_status_proto_goTypes = []any{
 	(*MissedPin)(nil),      // 14: kedge.MissedPin
 	(*LastCall)(nil),       // 15: kedge.LastCall
 	(*Timesheet)(nil),      // 16: kedge.Timesheet
-	(*Hello)(nil),          // 17: kedge.Hello
-	(*Outcome)(nil),        // 18: kedge.Outcome
-	(*Usage)(nil),          // 19: kedge.Usage
-	(*Span)(nil),           // 20: kedge.Span
-	(*ModeCount)(nil),      // 21: kedge.ModeCount
-	(*Misfit)(nil),         // 22: kedge.Misfit
-	(*Signals)(nil),        // 23: kedge.Signals
-	(*Endings)(nil),        // 24: kedge.Endings
-	(*TierBytes)(nil),      // 25: kedge.TierBytes
+	(*Blame)(nil),          // 17: kedge.Blame
+	(*Hello)(nil),          // 18: kedge.Hello
+	(*Outcome)(nil),        // 19: kedge.Outcome
+	(*Usage)(nil),          // 20: kedge.Usage
+	(*Span)(nil),           // 21: kedge.Span
+	(*ModeCount)(nil),      // 22: kedge.ModeCount
+	(*Misfit)(nil),         // 23: kedge.Misfit
+	(*Signals)(nil),        // 24: kedge.Signals
+	(*Endings)(nil),        // 25: kedge.Endings
+	(*Exam)(nil),           // 26: kedge.Exam
+	(*TierBytes)(nil),      // 27: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
 	6,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
@@ -1957,24 +1986,27 @@ var file_status_proto_depIdxs = []int32{
 	16, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
 	1,  // 12: kedge.Status.successors:type_name -> kedge.Successor
 	2,  // 13: kedge.Status.handover:type_name -> kedge.HandoverStatus
-	17, // 14: kedge.Successor.nodes:type_name -> kedge.Hello
-	4,  // 15: kedge.Notice.left:type_name -> kedge.Left
-	18, // 16: kedge.Notice.reached:type_name -> kedge.Outcome
-	17, // 17: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	19, // 18: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	20, // 19: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	21, // 20: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	22, // 21: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	15, // 22: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	23, // 23: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	24, // 24: kedge.NodeStatus.endings:type_name -> kedge.Endings
-	11, // 25: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	25, // 26: kedge.Event.tiers:type_name -> kedge.TierBytes
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 14: kedge.Status.blames:type_name -> kedge.Blame
+	18, // 15: kedge.Successor.nodes:type_name -> kedge.Hello
+	4,  // 16: kedge.Notice.left:type_name -> kedge.Left
+	17, // 17: kedge.Notice.blames:type_name -> kedge.Blame
+	19, // 18: kedge.Notice.reached:type_name -> kedge.Outcome
+	18, // 19: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	20, // 20: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	21, // 21: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	22, // 22: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	23, // 23: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	15, // 24: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	24, // 25: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	25, // 26: kedge.NodeStatus.endings:type_name -> kedge.Endings
+	26, // 27: kedge.NodeStatus.exam:type_name -> kedge.Exam
+	11, // 28: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	27, // 29: kedge.Event.tiers:type_name -> kedge.TierBytes
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1982,6 +2014,7 @@ func file_status_proto_init() {
 	if File_status_proto != nil {
 		return
 	}
+	file_blame_proto_init()
 	file_endings_proto_init()
 	file_record_proto_init()
 	file_node_proto_init()

@@ -70,6 +70,15 @@ func Go(work func(ctx context.Context, done func(supervisor.Exit))) *Job {
 // Add starts cmd by calling start. It gets a process group of its own, so that a
 // Ctrl-C reaches only the supervisor, and does not outlive this process.
 func (j *Job) Add(name string, cmd *exec.Cmd, start func() error) error {
+	return j.add(name, supervisor.Origin{}, cmd, start)
+}
+
+// AddRank is Add for one rank.
+func (j *Job) AddRank(rank int, node string, cmd *exec.Cmd, start func() error) error {
+	return j.add(fmt.Sprintf("rank %d on %s", rank, node), supervisor.Origin{Rank: &rank}, cmd, start)
+}
+
+func (j *Job) add(name string, origin supervisor.Origin, cmd *exec.Cmd, start func() error) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if j.options.Trusted {
 		cmd.SysProcAttr.Pdeathsig = 0
@@ -87,7 +96,7 @@ func (j *Job) Add(name string, cmd *exec.Cmd, start func() error) error {
 	j.mu.Unlock()
 	j.alive.Go(func() {
 		if err := cmd.Wait(); !cmd.ProcessState.Success() {
-			e := supervisor.Exit{Failure: fmt.Sprintf("%s ended with %v", name, err), Code: cmd.ProcessState.ExitCode()}
+			e := supervisor.Exit{Failure: fmt.Sprintf("%s ended with %v", name, err), Code: cmd.ProcessState.ExitCode(), Origin: origin}
 			if j.options.Explain != nil {
 				e = j.options.Explain(e)
 			}

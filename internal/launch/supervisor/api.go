@@ -40,6 +40,7 @@ type Config struct {
 	Reached                       *pb.Outcome // as in its History
 	Lenient                       bool        // the command may exit with 0 although its model could not start
 	Errand                        bool        // the command is an operator's, and does not run the job
+	Blames                        []*pb.Blame // as in its History
 }
 
 // New returns a job's supervisor, which must have an ID of its own. With strays, an earlier `kedge run` may have left ranks behind.
@@ -62,6 +63,8 @@ type History struct {
 	Reached    *pb.Outcome   // the last checkpoint of a run that came to its end, unless the job has gone on since
 	Heir       string        // the allocation that has been offered the job, or has it
 	Failure    Failure       // the last
+	Blames     []*pb.Blame   // the cases against nodes, of this allocation and earlier ones
+	Exam       uint64        // as in pb.Launcher
 }
 
 // Failure is a launch that has failed, by itself or for a lost node.
@@ -113,6 +116,13 @@ type Exit struct {
 	Failure string
 	Code    int  // the exit status of the one that failed, or -1
 	Final   bool // only the user can mend it
+	Origin  Origin
+}
+
+// Origin is where a failure began, as far as whatever started the ranks has said.
+type Origin struct {
+	Rank  *int
+	Hosts []string
 }
 
 // Decision is carried out in the order of its fields.
@@ -141,6 +151,8 @@ type Plan struct {
 	Renew  bool  // ranks of an earlier launch may still have a watched job's outputs open
 	// RollCall says that the idle nodes must be tried with a command, since their agents do not show which could have ranks.
 	RollCall bool
+	// Suspicious asks for the Origin of a failure even if the launcher's messages must be read for it.
+	Suspicious bool
 }
 
 // ByRank returns each rank's node.

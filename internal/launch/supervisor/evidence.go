@@ -30,17 +30,39 @@ func (e evidence) ofThisLaunch(run string) bool {
 func (e evidence) endings() (ran bool, failure *pb.Endings_Failure) {
 	before, now := facts.ByName(e.before), facts.ByName(e.last)
 	for _, name := range e.layout.slots {
-		was, is := before[name].GetEndings().GetOpened(), now[name].GetEndings()
-		if before[name].GetHello().GetIncarnation() != now[name].GetHello().GetIncarnation() {
-			was = 0
-		}
-		own := func(f *pb.Endings_Failure) bool { return f.Serial > was && e.ofThisLaunch(f.Run) }
-		// A node that is down may have heard more since.
-		if i := slices.IndexFunc(is.GetFailures(), own); i >= 0 && failure == nil && now[name].Up && !e.layout.watched {
-			failure = is.Failures[i]
+		if failure == nil && !e.layout.watched {
+			failure = e.failureOn(before[name], now[name])
 		}
 	}
 	return e.layout.watched || e.resumed || e.lastCall() != nil, failure
+}
+
+// failureOn returns the first failure of the last launch on a node, given how that was before the launch and is now.
+func (e evidence) failureOn(before, now *pb.NodeStatus) *pb.Endings_Failure {
+	opened := before.GetEndings().GetOpened()
+	if before.GetHello().GetIncarnation() != now.GetHello().GetIncarnation() {
+		opened = 0
+	}
+	failures := now.GetEndings().GetFailures()
+	i := slices.IndexFunc(failures, func(f *pb.Endings_Failure) bool { return f.Serial > opened && e.ofThisLaunch(f.Run) })
+	if i < 0 || !now.Up { // a node that is down may have heard more since
+		return nil
+	}
+	return failures[i]
+}
+
+// mismatch returns why the last launch could not restore, if its program and the checkpoint do not fit each other.
+func (e evidence) mismatch() string {
+	if ran, _ := e.endings(); ran {
+		return ""
+	}
+	before, now := facts.ByName(e.before), facts.ByName(e.last)
+	for _, name := range e.layout.slots {
+		if why := e.failureOn(before[name], now[name]).GetMismatch(); why != "" {
+			return why
+		}
+	}
+	return ""
 }
 
 // witnessed reports whether some agent has seen the whole of the last launch, and is heard now.

@@ -58,6 +58,8 @@ func (s *supervisor) blame() {
 		s.end(Result{Outcome: GaveUp, Reason: "the job may not begin: " + s.misfit()})
 	case s.refused():
 		s.end(refusal(s.run()))
+	case s.stop.reason == "" && s.evidence().mismatch() != "":
+		s.giveUpRestoring()
 	case s.layout.Scheduled && s.stop.reason == "" && s.probe.answered.IsZero():
 		s.askProbe()
 	case s.probe.failure != "":
@@ -137,13 +139,17 @@ func (s *supervisor) fail(cause string, crash bool) {
 	}
 	if progress {
 		s.crashes, s.failures = 0, 0
+		s.court.GotOn(s.Now)
 	} else {
 		s.failures++
 		if crash {
 			s.crashes++
 		}
 	}
-	if s.stop.reason != "" || s.crashes < s.MaxFailures && max(s.failures, s.repeats) < nodeFailureFactor*s.MaxFailures {
+	if crash {
+		s.court.accuse(s.evidence().crash(s.failed), !progress)
+	}
+	if s.stop.reason != "" || s.crashes-s.court.Forgiven() < s.MaxFailures && max(s.failures, s.repeats) < nodeFailureFactor*s.MaxFailures {
 		s.enter(placing)
 		return
 	}
@@ -154,6 +160,17 @@ func (s *supervisor) fail(cause string, crash bool) {
 		since = "with no checkpoint that it can restore"
 	}
 	loop := fmt.Sprintf("the job failed %s in a row %s", health.Count(max(s.failures, s.repeats), "time"), since)
+	// The next allocation makes a bad node a spare. But a job that has got nowhere here could go round the queue for ever.
+	if node := s.court.Stranded(); node != "" && s.Spares > 0 && facts.Progressed(s.first, s.last) {
+		s.court.EvictStranded()
+		s.court.announce()
+		s.end(Result{Outcome: Stopped, Starved: true, Requeue: true, Reason: fmt.Sprintf("%s, beginning on %s, for which no spare is left", loop, node)})
+		return
+	} else if node != "" && s.Spares > 0 {
+		cause += fmt.Sprintf(". The failures began on %s, which no spare could replace", node)
+	}
+	s.court.Abandon()
+	s.court.announce()
 	if !crash || !s.fallBack(loop) {
 		advice := "Look at its output"
 		// A launch that the leader never let begin, as with another rank count, did not fail for its checkpoint.
@@ -161,6 +178,16 @@ func (s *supervisor) fail(cause string, crash bool) {
 			advice += ", or go back with `kedge rollback`"
 		}
 		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("%s; the last time, %s. %s", loop, cause, advice)})
+	}
+}
+
+// giveUpRestoring does not try a restore again that would fail in the same way. An older checkpoint may yet fit.
+func (s *supervisor) giveUpRestoring() {
+	s.say("failure", "%s", s.failed.Failure)
+	why := "the program cannot restore the checkpoint: " + s.evidence().mismatch()
+	s.failure, s.strays = Failure{Run: s.ownRun, Cause: why}, s.strays || s.unclosed(s.run())
+	if s.failures++; !s.fallBack(why) {
+		s.end(Result{Outcome: GaveUp, Reason: why + ". A relaunch would fail in the same way"})
 	}
 }
 

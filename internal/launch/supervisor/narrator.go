@@ -55,62 +55,62 @@ func (s *supervisor) narrate() {
 		return
 	}
 	s.narrateResume()
-	s.narrateDraining()
-	s.narratePins()
-	s.narrateDisks()
+	s.narrator.narrateDraining(s.Now, s.Status, &s.out)
+	s.narrator.narratePins(s.Status, &s.out)
+	s.narrator.narrateDisks(s.Status, &s.out)
 	if text := s.narrator.memoryNews(s.Status); text != "" {
 		s.say("saving", "%s", text)
 	}
-	s.narrateBlowUps()
+	s.narrator.narrateBlowUps(s.Status, &s.out)
 	if refusal := s.Status.Refusal; refusal != "" && refusal != s.narrator.refusal && s.launches > 0 {
 		s.narrator.refusal = refusal
 		s.say("saving", "the job may not begin: %s", refusal)
 	}
 }
 
-func (s *supervisor) narratePins() {
-	for _, m := range s.Status.MissedPins {
-		if key := fmt.Sprint(m.RunId, " ", m.Seq); !s.narrator.missed[key] {
-			s.narrator.missed[key] = true
-			s.say("saving", "step %d: %s", m.Step, m.Detail)
+func (t *narrator) narratePins(status *pb.Status, out *Decision) {
+	for _, m := range status.MissedPins {
+		if key := fmt.Sprint(m.RunId, " ", m.Seq); !t.missed[key] {
+			t.missed[key] = true
+			out.say("saving", "step %d: %s", m.Step, m.Detail)
 		}
 	}
 }
 
-func (s *supervisor) narrateDisks() {
+func (t *narrator) narrateDisks(status *pb.Status, out *Decision) {
 	var healed []string
 	troubled := map[string][]string{} // by cause
-	for _, n := range s.Status.Nodes {
+	for _, n := range status.Nodes {
 		switch name := n.Hello.GetName(); {
-		case !n.Up || s.narrator.disks[name] == (n.DiskTrouble != ""):
+		case !n.Up || t.disks[name] == (n.DiskTrouble != ""):
 		case n.DiskTrouble != "":
-			s.narrator.disks[name], troubled[n.DiskTrouble] = true, append(troubled[n.DiskTrouble], name)
+			t.disks[name], troubled[n.DiskTrouble] = true, append(troubled[n.DiskTrouble], name)
 		default:
-			s.narrator.disks[name], healed = false, append(healed, name)
+			t.disks[name], healed = false, append(healed, name)
 		}
 	}
 	for _, cause := range slices.Sorted(maps.Keys(troubled)) {
-		s.say("saving", "going on without the disk of %s: %s", facts.List(troubled[cause]), cause)
+		out.say("saving", "going on without the disk of %s: %s", facts.List(troubled[cause]), cause)
 	}
 	if len(healed) > 0 {
-		s.say("saving", "the disk of %s works again", facts.List(healed))
+		out.say("saving", "the disk of %s works again", facts.List(healed))
 	}
 }
 
 // memoryNews returns what to say, if diskless nodes have come to save in another way.
-func (n *narrator) memoryNews(status *pb.Status) string {
-	if status.MemoryMode == nil || *status.MemoryMode == n.memory {
+func (t *narrator) memoryNews(status *pb.Status) string {
+	if status.MemoryMode == nil || *status.MemoryMode == t.memory {
 		return ""
 	}
-	n.memory = *status.MemoryMode
+	t.memory = *status.MemoryMode
 	return cmp.Or(status.MemoryNote, "the nodes have the memory to save every call in two domains")
 }
 
-func (s *supervisor) narrateBlowUps() {
-	for _, b := range facts.Newest(s.Status).GetBlowUps() {
-		if b.Id > s.narrator.blowUp {
-			s.narrator.blowUp = b.Id
-			s.say("saving", "%s", floats.Explain(b))
+func (t *narrator) narrateBlowUps(status *pb.Status, out *Decision) {
+	for _, b := range facts.Newest(status).GetBlowUps() {
+		if b.Id > t.blowUp {
+			t.blowUp = b.Id
+			out.say("saving", "%s", floats.Explain(b))
 		}
 	}
 }
@@ -151,15 +151,15 @@ func (s *supervisor) narrateSaving() {
 	}
 }
 
-func (s *supervisor) narrateDraining() {
-	problem, durable := s.Status.StoreError, facts.NewestDurable(s.Status)
-	if still := s.Status.Drain.GetStillMs(); problem == "" && still > waits.StillLimit.Milliseconds() {
+func (t *narrator) narrateDraining(now time.Time, status *pb.Status, out *Decision) {
+	problem, durable := status.StoreError, facts.NewestDurable(status)
+	if still := status.Drain.GetStillMs(); problem == "" && still > waits.StillLimit.Milliseconds() {
 		problem = "no byte has moved for " + health.Span(still)
 	}
-	if began, ended := s.narrator.draining.update(s.Now, problem != "", durable.GetId()); began {
-		s.say("drain", "no checkpoint is reaching the store: %s. %s", problem, fallback("durable", durable))
+	if began, ended := t.draining.update(now, problem != "", durable.GetId()); began {
+		out.say("drain", "no checkpoint is reaching the store: %s. %s", problem, fallback("durable", durable))
 	} else if ended {
-		s.say("drain", "the store works again: %s is durable", facts.Describe(durable))
+		out.say("drain", "the store works again: %s is durable", facts.Describe(durable))
 	}
 }
 

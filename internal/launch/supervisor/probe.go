@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/launch/facts"
@@ -15,13 +16,15 @@ type probe struct {
 	pending  bool
 	answered time.Time // zero: not since the last launch
 	failure  string
+	nodes    []string // of the last that was asked for
 }
 
 func (s *supervisor) hearProbe() {
 	if s.Probed != nil && s.phase == running { // a lost node has overtaken it
 		s.probe = probe{}
 	} else if s.Probed != nil {
-		s.probe = probe{answered: s.Now, failure: s.Probed.Failure}
+		s.probe = probe{answered: s.Now, failure: s.Probed.Failure, nodes: s.probe.nodes}
+		s.court.hearProbe(s.probe.nodes, s.probe.failure)
 	}
 }
 
@@ -30,7 +33,7 @@ func (s *supervisor) askProbe() {
 	if s.probe.pending || s.Now.Sub(s.probe.answered) < waits.RetryEvery {
 		return
 	}
-	s.probe.pending = true
+	s.probe.pending, s.probe.nodes = true, slices.Clone(s.layout.slots)
 	nodes := facts.ByName(s.Status)
 	for _, name := range s.layout.slots {
 		s.out.Probe = append(s.out.Probe, nodes[name].Hello)

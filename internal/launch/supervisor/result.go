@@ -62,11 +62,11 @@ func (r Result) String() string {
 // Event is a step that Run took.
 type Event struct {
 	Time time.Time
-	// One of agents, launch, resume, saving, failure, rollback, spare, wait, watch, halt, hand-over, drain and requeue.
+	// One of agents, launch, resume, saving, failure, rollback, spare, evict, blame, clear, wait, watch, halt, hand-over, drain and requeue.
 	Kind  string
 	Text  string
 	Run   string   // of a launch
-	Nodes []string // of a launch, in rank order
+	Nodes []string // of a launch, in rank order, or those that are evicted, blamed or cleared
 }
 
 // CreditLastSave takes back that an allocation saved nothing, if its save ended during the last drain.

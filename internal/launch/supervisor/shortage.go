@@ -41,7 +41,8 @@ func (s *supervisor) shortage() (short Shortage) {
 func (s *supervisor) unwanted() []string {
 	nodes := facts.ByName(s.Status)
 	if s.phase == placing {
-		return s.layout.filter(func(name string) bool { return s.layout.dead(nodes[name]) })
+		evicted := s.court.awaitedEvictions()
+		return s.layout.filter(func(name string) bool { return s.layout.dead(nodes[name]) || slices.Contains(evicted, name) })
 	}
 	return s.layout.filter(func(name string) bool { return nodes[name].GetSick() != "" })
 }

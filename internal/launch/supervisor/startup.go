@@ -23,3 +23,6 @@ func (u *startUp) update(now time.Time, run *pb.RunStatus) {
 		u.took = u.asked
 	}
 }
+
+// cost is about what a relaunch takes.
+func (u *startUp) cost() time.Duration { return max(u.took, u.asked) }

@@ -216,3 +216,11 @@ func (s *stopper) overdue(o Observation, run *pb.RunStatus, stuck bool) string {
 func (s *stopper) result() Result {
 	return Result{Outcome: Stopped, Reason: s.reason, Requeue: s.requeue, Halted: s.reason == haltReason, forHeir: s.forHeir}
 }
+
+// left returns for how long the job may yet compute, or 0 if it has no deadline.
+func (s *stopper) left(now time.Time) time.Duration {
+	if s.deadline.IsZero() {
+		return 0
+	}
+	return max(s.deadline.Sub(now)-s.drainLead(), 1)
+}

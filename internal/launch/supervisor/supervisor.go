@@ -10,6 +10,7 @@ import (
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/blame"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )
@@ -41,6 +42,7 @@ type supervisor struct {
 	retreat  retreat
 	custody  custody
 	ahead    readAhead
+	court    court
 	launches int
 	forming  time.Duration // for how long its own agents did not serve or had not all joined, before the first launch
 
@@ -70,13 +72,15 @@ type supervisor struct {
 }
 
 func newSupervisor(c Config, shape Shape, name string, now time.Time) *supervisor {
-	return &supervisor{
+	s := &supervisor{
 		Config: c, name: name, since: now,
 		layout:   layout{Shape: shape, given: shape.Ranks > 0, spares: c.Spares, watched: c.Watched, joined: now, used: map[string]bool{}},
 		narrator: narrator{missed: map[string]bool{}, disks: map[string]bool{}},
 		pulse:    pulse{hangAfter: c.HangAfter, toTheEnd: shape.Direct && c.HangAfter > 0},
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.Watched, sameNodes: c.SameNodes},
 	}
+	s.court = court{Judge: blame.New(c.Blames, now), layout: &s.layout, seen: &s.Observation, out: &s.out}
+	return s
 }
 
 func (s *supervisor) Decide(o Observation) Decision {
@@ -89,7 +93,8 @@ func (s *supervisor) Decide(o Observation) Decision {
 	if s.followCustody() {
 		return s.out
 	}
-	s.last = cmp.Or(o.Status, s.last)
+	s.last, s.court.unmarked = cmp.Or(o.Status, s.last), o.Status
+	s.court.markEvicted()
 	s.excuseSleep()
 	s.layout.observe(o.Now, o.Status)
 	s.headway.Update(o.Now, o.Status)
@@ -149,13 +154,13 @@ func (s *supervisor) run() *pb.RunStatus {
 func (s *supervisor) History() History {
 	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took,
 		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to, Unfinished: s.Unfinished, Reached: s.Reached,
-		Failure: s.failure.counted(s.failures, s.before, s.last)}
+		Failure: s.failure.counted(s.failures, s.before, s.last), Blames: s.court.Cases(), Exam: s.court.exam.serial}
 }
 
 func (s *supervisor) Calm(while time.Duration) bool {
 	run := s.run()
 	return s.phase == running && run != nil && s.Status.Waiting == "" && run.Connected == run.Size && len(s.layout.down(s.Status)) == 0 &&
-		s.pulse.died.IsZero() && s.Suspended == 0 && s.stop.reason == "" && !s.stop.due(s.Now.Add(while), s.pulse.longest) &&
+		s.pulse.died.IsZero() && s.Suspended == 0 && s.court.exam.hang == "" && s.stop.reason == "" && !s.stop.due(s.Now.Add(while), s.pulse.longest) &&
 		(s.HangAfter == 0 || s.Now.Add(while).Sub(s.pulse.heard) < s.HangAfter)
 }
 
@@ -222,6 +227,7 @@ func (s *supervisor) halt(run *pb.RunStatus) {
 
 // check looks for a reason to relaunch a job that has not exited.
 func (s *supervisor) check(run *pb.RunStatus) {
+	s.court.followPace(run, facts.Progressed(s.before, s.Status), s.stop.left(s.Now), s.startUp.cost())
 	if lost := append(s.layout.lost(s.Status), s.sparesLost()...); len(lost) > 0 {
 		s.out.Kill = true
 		s.fail(describeLoss(lost), false)
@@ -244,12 +250,13 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if s.relaunch != "" {
 		s.out.Kill = true
 		s.seekBlame(Exit{Failure: s.relaunch, Code: -1})
-	} else if hang := s.pulse.hang(s.Now, run); hang != "" && s.pulse.left && s.pulse.toTheEnd && !run.GetFailed() {
+	} else if hang := cmp.Or(s.court.exam.hang, s.pulse.hang(s.Now, run)); hang != "" && s.pulse.left && s.pulse.toTheEnd && !run.GetFailed() {
 		s.out.Kill = true // a relaunch would write its last output twice
 		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("every rank has closed Kedge, but %s was ended, as it had not exited %v later (--hang-after); look at the job's output", s.Program, s.HangAfter)})
 	} else if hang != "" {
-		s.out.Kill = true
-		s.fail(hang, true)
+		if s.out.Kill = !s.pulse.died.IsZero() || !s.court.examinesHang(hang); s.out.Kill { // a dead rank is evidence enough
+			s.fail(hang, true)
+		}
 	} else if sickness := s.layout.sickness(s.Status); sickness != "" && !s.pulse.left {
 		s.out.Kill = true
 		s.fail(sickness, false)
@@ -311,6 +318,7 @@ func (s *supervisor) fill() string {
 		if s.out.Err = cmp.Or(checkDisks(s.Config, s.Status), s.layout.choose(s.Status)); s.out.Err != nil {
 			return ""
 		}
+		s.court.recallEvictions()
 	}
 	s.mourn()
 	swaps, moved := s.layout.replace(s.Status, s.RanksMustStay)
@@ -325,6 +333,9 @@ func (s *supervisor) fill() string {
 		return facts.List(down) + " to return, or a spare of the ensemble"
 	} else if len(down) > 0 {
 		return facts.List(down) + " to return, as no spare is left"
+	}
+	if evicted := s.court.awaitedEvictions(); len(evicted) > 0 {
+		return "a spare of the ensemble, in place of " + facts.List(evicted)
 	}
 	if s.probe.failure != "" {
 		s.askProbe()
@@ -352,6 +363,7 @@ func (s *supervisor) launch() {
 	}
 	p := &Plan{Run: s.runID(), Number: s.launches, Counts: s.layout.Counts, Nodes: s.layout.occupy(s.Status), Idle: s.layout.idle(s.Status), Renew: s.strays}
 	p.RollCall = s.needsRollCall(p.Idle)
+	s.court.launch(p)
 	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, slices.Clone(p.Idle), "", p.Run
 	s.narrator.resumed, s.signalled, s.failed, s.relaunch = 0, stepSignals{}, Exit{}, ""
 	s.custody.sure = s.Now
@@ -378,6 +390,8 @@ func (s *supervisor) runID() string { return fmt.Sprint(s.name, "-", s.launches)
 
 func (s *supervisor) enter(p phase) { s.phase, s.since, s.layout.occupied = p, s.Now, p == running }
 
-func (s *supervisor) say(kind, format string, args ...any) {
-	s.out.Events = append(s.out.Events, Event{Kind: kind, Text: fmt.Sprintf(format, args...)})
+func (s *supervisor) say(kind, format string, args ...any) { s.out.say(kind, format, args...) }
+
+func (d *Decision) say(kind, format string, args ...any) {
+	d.Events = append(d.Events, Event{Kind: kind, Text: fmt.Sprintf(format, args...)})
 }

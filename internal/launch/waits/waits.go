@@ -56,6 +56,8 @@ const (
 	MaxSuspended = 4 * time.Second
 	// MaxSuspendedAlone takes its place while other ranks seem to ask for advice, whose report can be seconds late.
 	MaxSuspendedAlone = 3 * MaxSuspended
+	// ExamWait lets every agent look at the ranks for a second, and say what it saw. Most exams are over well before.
+	ExamWait = 5 * time.Second
 )
 
 // Starting and ending processes.

@@ -9,6 +9,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/snapshot"
@@ -31,6 +32,15 @@ func (r *run) failure() *pb.Endings_Failure {
 	f := &pb.Endings_Failure{Serial: r.serial, Run: r.id, Reason: fmt.Sprintf("rank %d left without kedge_close", first.id)}
 	if !first.died {
 		f.Restore, f.Reason = true, "its restore failed: "+board.Text(first.unrestored)
+	}
+	f.Ranks = uint32(len(r.ranks))
+	for _, k := range r.ranks {
+		if at := tick.Job.At(k.leftAt); k.died && (f.DiedNs == 0 || at < f.DiedNs) {
+			f.DiedNs = at
+		}
+	}
+	if errcode.CodeOf(first.unrestored) == errcode.Mismatch {
+		f.Mismatch = board.Text(first.unrestored)
 	}
 	return f
 }

@@ -35,6 +35,7 @@ type Host struct {
 	opened   uint64          // likewise
 	failures []ending        // likewise
 	retired  *pb.Retired     // likewise
+	exams    exams           // likewise
 }
 
 // New returns a host with no runs.
@@ -65,7 +66,7 @@ func (host *Host) keep() int64 { return int64(max(host.Orders.Keep, uint32(host.
 
 // Report adds the runs. The caller holds the board's lock.
 func (host *Host) Report(report *pb.Report) {
-	report.Misfit = host.misfit
+	report.Misfit, report.Exam = host.misfit, host.exams.last
 	for _, r := range host.runs {
 		r.settleLastCall()
 		report.Runs = append(report.Runs, r.report())
@@ -75,6 +76,7 @@ func (host *Host) Report(report *pb.Report) {
 
 // Obey follows the board's orders. The caller holds its lock.
 func (host *Host) Obey() {
+	host.examine()
 	for _, orders := range host.Orders.Runs {
 		if r := host.runs[orders.Id]; r != nil {
 			r.obey(orders)

@@ -36,6 +36,7 @@ type rank struct {
 	seat      *sched.Seat // it computes from a checkpoint call or the end of a wait, until it waits, restores or leaves
 
 	connected, died bool
+	leftAt          time.Time
 	numaNode        int
 	bytes           int64
 	brought         brought // to its latest call
@@ -410,10 +411,10 @@ func (k *rank) Wait(ctx context.Context, seq uint64, durable bool) (snapshot.Inf
 
 // Close implements snapshot.Rank.
 func (k *rank) Close(clean bool) {
-	host, r := k.host, k.run
+	host, r, now := k.host, k.run, time.Now()
 	host.Lock()
 	defer host.Unlock()
-	k.connected, k.died, k.durableSeq = false, !clean, 0
+	k.connected, k.died, k.durableSeq, k.leftAt = false, !clean, 0, now
 	k.seat.Leave()
 	k.withdraw()
 	r.called(false)

@@ -56,8 +56,9 @@ type Desk struct {
 	reporter  *status.Reporter
 
 	requests        []*request
-	supervised      time.Time // when a `kedge run` last asked for the status
-	failuresInARow  uint32    // as that one has said
+	supervised      time.Time   // when a `kedge run` last asked for the status
+	failuresInARow  uint32      // as that one has said
+	blames          []*pb.Blame // likewise
 	haltUnixMs      int64
 	heardHaltUnixMs int64
 	requeuer        string // the `kedge run` that has had its last look for a halt, until another comes
@@ -151,7 +152,7 @@ func (d *Desk) fullStatus(brief bool) *pb.Status {
 		s.NewestCall = &pb.LastCall{Run: r.GetRunId(), Seq: r.GetSeq()}
 	}
 	if s.Supervised = d.term.Since(d.supervised) < supervisedFor; s.Supervised {
-		s.FailuresInARow = d.failuresInARow
+		s.FailuresInARow, s.Blames = d.failuresInARow, d.blames
 	}
 	s.UnsupervisedMs = min(d.term.Since(d.supervised), d.term.Since(d.term.Started())).Milliseconds()
 	d.handover.Describe(s, d.supervised)

@@ -2,6 +2,7 @@
 package orders
 
 import (
+	"cmp"
 	"reflect"
 	"time"
 
@@ -45,6 +46,7 @@ type Sender struct {
 	shared  *sharedOrders
 	grounds grounds
 	judged  int
+	exam    uint64 // as in pb.Launcher
 }
 
 // New returns the Sender of a new leader.
@@ -115,6 +117,9 @@ func (se *Sender) findGrounds() grounds {
 	}
 	return g
 }
+
+// Examine passes on the exam that `kedge run` asks for, if any.
+func (se *Sender) Examine(serial uint64) { se.exam = cmp.Or(serial, se.exam) }
 
 // Send sends each node whose orders may have changed its new ones, if they have.
 func (se *Sender) Send() (downs []Down) {

@@ -33,6 +33,7 @@ func (se *Sender) shareOrders() *sharedOrders {
 	s.shelf = sync.OnceValue(se.readShelf)
 	saved := se.runs.SavedJob()
 	orders.PastDisk, orders.RoomComes = se.collector.PastDisk(), se.collector.RoomComes()
+	orders.Exam = se.exam
 	orders.StoreFails = se.term.StoreError() != ""
 	if newest := se.runs.NewestSaved(); len(newest.GetBundles()) > 0 {
 		orders.LargestBundle = newest.Bundles[0].Bytes
@@ -91,7 +92,7 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fl
 	if n.Hello().Diskless && n.StateBytes() == 0 {
 		orders.LargestBundle, orders.StoreFails = each.LargestBundle, each.StoreFails
 	}
-	orders.Lossy, orders.Home = se.roles.AnyLossy(), fleet.Receiver(n)
+	orders.Lossy, orders.Home, orders.Exam = se.roles.AnyLossy(), fleet.Receiver(n), each.Exam
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
 	for _, p := range se.roles.Partners(n) {
 		if p.Live() {

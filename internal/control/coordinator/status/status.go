@@ -177,8 +177,8 @@ func (rp *Reporter) nodeStatus(n *fleet.Node) *pb.NodeStatus {
 	s := &pb.NodeStatus{
 		Hello: n.Hello(), Up: n.Live(), Usage: n.Up().GetReport().GetUsage(), Late: n.Lateness(), Misfit: n.Up().GetReport().GetMisfit(),
 		LastCall: n.Up().GetReport().GetLastCall(), DiskTrouble: n.Up().GetReport().GetDiskTrouble(), Signals: n.Up().GetReport().GetSignals(),
-		Endings: n.Up().GetReport().GetEndings(),
-		Voter:   slices.ContainsFunc(rp.roles.Voters(), func(v *pb.Voter) bool { return v.Name == n.Name() && v.Incarnation == n.Hello().Incarnation }),
+		Endings: n.Up().GetReport().GetEndings(), Exam: n.Up().GetReport().GetExam(),
+		Voter: slices.ContainsFunc(rp.roles.Voters(), func(v *pb.Voter) bool { return v.Name == n.Name() && v.Incarnation == n.Hello().Incarnation }),
 	}
 	standing := rp.fleet.Standing(n)
 	s.Sick, s.SickDomain, s.Troubles, s.Heard = fitness.Explain(standing.Sick), standing.Sick.GetDomain(), standing.Troubles, triage.Heard(n)

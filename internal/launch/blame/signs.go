@@ -1,0 +1,77 @@
+package blame
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Hang finds the nodes that stand out in the exams of a hung job. Those that have not answered have none.
+func Hang(slots []string, exams map[string]*pb.Exam) Failure {
+	those := func(test func(*pb.Exam) bool) []string {
+		return slices.DeleteFunc(slices.Clone(slots), func(node string) bool { return exams[node] == nil || !test(exams[node]) })
+	}
+	f := Failure{Fault: pb.Blame_HANG, Doubtful: true}
+	if len(exams) < len(slots) {
+		return f
+	}
+	// A sign that many nodes have points at what they share.
+	for _, sign := range []func(*pb.Exam) bool{(*pb.Exam).GetFilesStalled, func(e *pb.Exam) bool { return e.Stuck > 0 }} {
+		if nodes := those(sign); len(nodes) > few(len(slots)) {
+			f.General = true
+			return f
+		} else if len(nodes) > 0 {
+			// No file server stops a rank, or withholds the whole file system from one node.
+			f.Suspects, f.Doubtful = nodes, exams[nodes[0]].Stopped == 0 && !exams[nodes[0]].FilesStalled
+			return f
+		}
+	}
+	// Ranks that wait for another all do the same, which is mostly to spin.
+	for _, sign := range []func(*pb.Exam) bool{
+		func(e *pb.Exam) bool { return e.Ranks == 0 },
+		func(e *pb.Exam) bool { return e.Idle > 0 },
+		func(e *pb.Exam) bool { return e.Idle < e.Ranks },
+	} {
+		if nodes := those(sign); len(nodes) > 0 && len(nodes) <= few(len(slots)) {
+			f.Suspects = nodes
+			return f
+		}
+	}
+	return f
+}
+
+// slowSign is how much longer than the median a node must take. Processors of one kind differ by about a tenth.
+const slowSign = 1.3
+
+// laggards returns the nodes that would take far longer than most over the same work, and by what factor.
+func laggards(exams map[string]*pb.Exam) map[string]float64 {
+	var sums, denials []float64
+	for _, e := range exams {
+		if e.Ranks > 0 {
+			sums, denials = append(sums, float64(e.SumNs)), append(denials, stretch(e))
+		}
+	}
+	slow := map[string]float64{}
+	if len(sums) == 0 {
+		return slow
+	}
+	usualSum, usualStretch := median(sums), median(denials)
+	for node, e := range exams {
+		factor := stretch(e) / usualStretch
+		if usualSum > 0 {
+			factor *= max(1, float64(e.SumNs)/usualSum)
+		}
+		if e.Ranks > 0 && factor >= slowSign {
+			slow[node] = factor
+		}
+	}
+	return slow
+}
+
+// stretch is how much longer a rank takes for being kept off its core.
+func stretch(e *pb.Exam) float64 { return 1 / max(0.1, 1-float64(e.Denied)) }
+
+// median takes the lower of two.
+func median(values []float64) float64 {
+	return slices.Sorted(slices.Values(values))[(len(values)-1)/2]
+}

@@ -1,0 +1,396 @@
+package supervisor
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/blame"
+	"halyard.example/kedge/internal/launch/facts"
+)
+
+var wardSeeds = flag.Int("seeds", 25, "how many jobs meet each kind of trouble")
+
+// illness is what is wrong with a job or its machine. Each function may be nil.
+type illness struct {
+	crashes func(w *ward, slot int) bool    // in this step
+	hangs   func(w *ward, slot int) bool    // likewise, in uninterruptible sleep
+	slow    func(w *ward, slot int) float64 // by this factor, which an exam shows
+	work    func(w *ward, slot int) float64 // and by this one, which it does not
+	stalled func(w *ward) bool              // the shared file system is, and the agents find that
+}
+
+// ward plays a coupled job with steps of 15 s under a real supervisor, for a day.
+type ward struct {
+	illness
+	*rand.Rand
+	s      *supervisor
+	now    time.Time
+	state  *pb.Status
+	slots  []string
+	step   int64
+	hung   bool
+	plan   *Plan
+	result *Result
+
+	launches int
+	events   []Event
+}
+
+const wardStep, wardSaves, wardSetUp = 15 * time.Second, 20, 5 * time.Minute
+
+func newWard(seed, spares int, stored []*pb.Blame) *ward {
+	w := &ward{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), now: start, state: &pb.Status{Leader: "n0"}}
+	for i := range 4 + w.IntN(9) + spares {
+		w.state.Nodes = append(w.state.Nodes, &pb.NodeStatus{Up: true, Endings: &pb.Endings{}, Hello: &pb.Hello{Name: fmt.Sprint("n", i), Domain: fmt.Sprint("r", i/2), Incarnation: 1}})
+	}
+	c := Config{Spares: spares, MaxFailures: maxFailures, NodeWait: nodeWait, StopWait: stopWait, HangAfter: 10 * time.Minute, Blames: stored}
+	w.s = newSupervisor(c, Shape{Direct: true}, runPrefix+"a", start)
+	w.look(nil)
+	return w
+}
+
+func (w *ward) age() time.Duration { return w.now.Sub(start) }
+
+func (w *ward) look(e *Exit) {
+	d := w.s.Decide(Observation{Now: w.now, Exit: e, Status: proto.CloneOf(w.state)})
+	w.events, w.result = append(w.events, d.Events...), cmp.Or(w.result, d.Result)
+	if d.Kill {
+		w.end()
+	}
+	if d.Launch == nil {
+		return
+	}
+	w.plan, w.slots, w.hung, w.step = d.Launch, slices.Clone(w.s.layout.slots), false, 0
+	w.launches, w.now = w.launches+1, w.now.Add(wardSetUp)
+	w.state.Run = &pb.RunStatus{Id: d.Launch.Run, Size: uint32(len(w.slots)), Connected: uint32(len(w.slots))}
+	if all := w.state.Checkpoints; len(all) > 0 {
+		w.step, w.state.Run.RestoredId = all[len(all)-1].Step, all[len(all)-1].Id
+	}
+	for _, n := range w.working() {
+		n.Connected, n.IdleMs, n.Endings = 1, 0, &pb.Endings{Opened: n.Endings.Opened + 1}
+	}
+}
+
+func (w *ward) working() (all []*pb.NodeStatus) {
+	nodes := facts.ByName(w.state)
+	for _, name := range w.slots {
+		all = append(all, nodes[name])
+	}
+	return all
+}
+
+func (w *ward) end() {
+	w.plan, w.state.Run.Connected = nil, 0
+	for _, n := range w.state.Nodes {
+		n.Connected = 0
+	}
+}
+
+func (w *ward) those(test func(*ward, int) bool) (slots []int) {
+	for slot := range w.slots {
+		if test != nil && test(w, slot) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+func (w *ward) factor(of func(*ward, int) float64, slot int) float64 {
+	if of == nil {
+		return 1
+	}
+	return max(1, of(w, slot))
+}
+
+// crash has the launcher end the other ranks within 50 ms. It says where that began only if it is listened to.
+func (w *ward) crash(first int) {
+	for slot, n := range w.working() {
+		died := w.now
+		if slot != first {
+			died = died.Add(time.Millisecond + time.Duration(w.Int64N(int64(50*time.Millisecond))))
+		}
+		late := time.Duration(w.Int64N(int64(10 * time.Millisecond))) // the agent wakes
+		n.Endings.Failures = []*pb.Endings_Failure{{Serial: n.Endings.Opened, Run: w.plan.Run, Ranks: 1, DiedNs: died.Add(late).UnixNano()}}
+	}
+	e := &Exit{Failure: "mpirun ended with exit status 135", Code: 135}
+	if w.plan.Suspicious {
+		e.Origin.Rank = &first
+	}
+	w.end()
+	w.look(e)
+}
+
+// answerExam has every measure err by up to a tenth, and one in fifty by far more.
+func (w *ward) answerExam() {
+	serial := w.s.History().Exam
+	for slot, n := range w.working() {
+		if n.Exam.GetSerial() == serial {
+			continue
+		}
+		n.Exam = &pb.Exam{Serial: serial, Ranks: 1, Denied: w.Float32() / 10, SumNs: int64(1e5 * w.factor(w.slow, slot) * (1 + w.Float64()/10))}
+		if w.IntN(50) == 0 {
+			n.Exam.Denied = w.Float32()
+		}
+		if n.Exam.FilesStalled = w.stalled != nil && w.stalled(w); w.hung && w.hangs(w, slot) {
+			n.Exam.Stuck, n.Exam.Idle = 1, 1
+		}
+	}
+}
+
+func (w *ward) compute() {
+	longest := 1.0
+	for slot := range w.slots {
+		longest = max(longest, w.factor(w.slow, slot)*w.factor(w.work, slot))
+	}
+	w.now, w.step = w.now.Add(time.Duration(float64(wardStep)*longest*(1+w.Float64()/10))), w.step+1
+	if w.step%wardSaves != 0 {
+		return
+	}
+	all := w.state.Checkpoints
+	id := facts.LastID(w.state) + 1
+	w.state.Checkpoints = append(all[max(0, len(all)-1):], &pb.CheckpointInfo{Id: id, Step: w.step, State: "saved", TakenUnixMs: w.now.UnixMilli()})
+	w.state.Run.LastId = id
+	w.look(nil)
+	if w.plan != nil && w.s.court.exam.open {
+		w.answerExam()
+		w.look(nil)
+	}
+}
+
+func (w *ward) run(t illness, length time.Duration) *ward {
+	for w.illness = t; w.result == nil && w.age() < length; {
+		switch crashing := w.those(w.crashes); {
+		case w.plan == nil:
+			w.now = w.now.Add(time.Second)
+			w.look(nil)
+		case w.hung || len(w.those(w.hangs)) > 0:
+			w.hung, w.now = true, w.now.Add(2*time.Minute)
+			for _, n := range w.working() {
+				n.IdleMs += 2 * time.Minute.Milliseconds()
+			}
+			if w.look(nil); w.s.court.exam.hang != "" && w.plan != nil {
+				w.answerExam()
+				w.look(nil)
+			}
+		case len(crashing) > 0:
+			w.crash(crashing[w.IntN(len(crashing))])
+		default:
+			w.compute()
+		}
+	}
+	return w
+}
+
+// named returns the nodes of the events of a kind.
+func (w *ward) named(kind string) (nodes []string) {
+	for _, e := range w.events {
+		if e.Kind == kind {
+			nodes = append(nodes, e.Nodes...)
+		}
+	}
+	return nodes
+}
+
+func (w *ward) evicted() (nodes []string) {
+	for _, b := range w.s.History().Blames {
+		if blame.IsEvicted(b) {
+			nodes = append(nodes, b.Node)
+		}
+	}
+	return nodes
+}
+
+// forSeeds gives each job a node with ranks, and a time in its first six hours, that a trouble may choose.
+func forSeeds(t *testing.T, check func(t *testing.T, w *ward, slot int, from time.Duration)) {
+	t.Parallel()
+	launches, evictions, blamed := 0, 0, 0
+	for seed := range *wardSeeds {
+		w := newWard(seed, 3, nil)
+		passed := t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			defer func() {
+				if t.Failed() {
+					t.Log(w.events)
+				}
+			}()
+			check(t, w, w.IntN(len(w.slots)), time.Duration(w.IntN(4)*w.IntN(120))*time.Minute)
+		})
+		if !passed {
+			return
+		}
+		launches, evictions, blamed = launches+w.launches, evictions+len(w.named("evict")), blamed+len(w.evicted())
+	}
+	t.Logf("%d jobs: %d relaunches, %d evictions, %d nodes still evicted", *wardSeeds, launches-*wardSeeds, evictions, blamed)
+}
+
+const day = 24 * time.Hour
+
+func on(node string, from time.Duration) func(*ward, int) bool {
+	return func(w *ward, slot int) bool { return w.slots[slot] == node && w.age() >= from }
+}
+
+func inSlot(bad int, from time.Duration) func(*ward, int) bool {
+	return func(w *ward, slot int) bool { return slot == bad && w.age() >= from }
+}
+
+func sometimes(steps int, test func(*ward, int) bool) func(*ward, int) bool {
+	return func(w *ward, slot int) bool { return test(w, slot) && w.IntN(steps) == 0 }
+}
+
+func by(factor float64, test func(*ward, int) bool) func(*ward, int) float64 {
+	return func(w *ward, slot int) float64 { return map[bool]float64{true: factor}[test(w, slot)] }
+}
+
+func (w *ward) wantOnlyBlamed(t *testing.T, relaunches int, nodes ...string) {
+	require.Nil(t, w.result)
+	require.ElementsMatch(t, nodes, w.evicted())
+	require.LessOrEqual(t, w.launches-1, relaunches)
+}
+
+func TestANodeThatCrashesCostsTwoRelaunches(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
+		bad := w.slots[slot]
+		w.run(illness{crashes: on(bad, from)}, 8*time.Hour).wantOnlyBlamed(t, 2, bad)
+		require.Equal(t, []string{bad}, w.named("blame"))
+	})
+}
+
+func TestSoDoesOneThatCrashesNowAndThen(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
+		bad := w.slots[slot]
+		w.run(illness{crashes: sometimes(100, on(bad, from))}, day).wantOnlyBlamed(t, 2, bad)
+	})
+}
+
+func TestTwoNodesThatCrashAreBothReplaced(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
+		a, b := w.slots[slot], w.slots[(slot+1)%len(w.slots)]
+		either := func(w *ward, slot int) bool { return on(a, from)(w, slot) || on(b, from)(w, slot) }
+		w.run(illness{crashes: either}, 8*time.Hour).wantOnlyBlamed(t, 4, a, b)
+	})
+}
+
+func TestANodeThatHangsCostsTwoRelaunches(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
+		bad := w.slots[slot]
+		w.run(illness{hangs: on(bad, from)}, 8*time.Hour).wantOnlyBlamed(t, 2, bad)
+	})
+}
+
+func TestASlowNodeCostsOneRelaunch(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
+		bad := w.slots[slot]
+		w.run(illness{slow: by(1.5+w.Float64(), on(bad, from))}, 9*time.Hour).wantOnlyBlamed(t, 1, bad)
+		require.Equal(t, []string{bad}, w.named("blame"))
+	})
+}
+
+func TestUnevenWorkEvictsNoNode(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
+		season := func(w *ward, s int) bool { return s == slot && (w.age()+from)/(2*time.Hour)%2 == 0 }
+		w.run(illness{work: by(1+2*w.Float64(), season)}, day).wantOnlyBlamed(t, 0)
+	})
+}
+
+// As when one rank has more threads than its node has cores.
+func TestARankThatLagsAnywhereIsTriedEverMoreRarely(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
+		w.run(illness{slow: by(2, inSlot(slot, from))}, day)
+		require.Empty(t, w.named("blame"))
+		require.LessOrEqual(t, w.launches-1, 3)
+	})
+}
+
+func TestAStalledFileSystemEvictsNoNode(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, _ int, from time.Duration) {
+		length := time.Duration(5+w.IntN(30)) * time.Minute
+		stalled := func(w *ward) bool { return (w.age()+from)%(3*time.Hour) < length }
+		w.run(illness{stalled: stalled, hangs: func(w *ward, slot int) bool { return slot == 0 && stalled(w) }}, day)
+		require.Empty(t, w.named("evict"))
+	})
+}
+
+// No agent can see that one file's server has stalled, so its writer's node may be tried.
+func TestAStalledFileGetsNoNodeBlamed(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, _ int, from time.Duration) {
+		length := time.Duration(5+w.IntN(30)) * time.Minute
+		stuck := func(w *ward, slot int) bool { return slot == 0 && (w.age()+from)%(3*time.Hour) < length }
+		w.run(illness{hangs: stuck}, day)
+		require.Empty(t, w.named("blame"))
+		require.LessOrEqual(t, len(w.evicted()), 1)
+	})
+}
+
+func TestARankThatAlwaysCrashesLeavesNoBlame(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
+		w.run(illness{crashes: inSlot(slot, from)}, day)
+		require.Equal(t, GaveUp, w.result.Outcome)
+		require.Empty(t, w.evicted())
+		require.LessOrEqual(t, w.launches, maxFailures+1) // as with no spares
+	})
+}
+
+func TestNorDoesABugThatStrikesAnyRank(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, _ int, from time.Duration) {
+		w.run(illness{crashes: func(w *ward, _ int) bool { return w.age() >= from }}, day)
+		require.Equal(t, GaveUp, w.result.Outcome)
+		require.Empty(t, w.evicted())
+		require.LessOrEqual(t, w.launches, maxFailures+1+4) // two trials
+	})
+}
+
+func TestARankThatCrashesNowAndThenHoldsAtMostOneNode(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
+		w.run(illness{crashes: sometimes(200, inSlot(slot, from))}, day)
+		require.LessOrEqual(t, len(w.evicted()), 1)
+	})
+}
+
+// A node that it happens to strike twice in a row looks bad, but must still take a dead node's place.
+func TestABugThatStrikesAnyRankNowAndThenUsesUpNoSpare(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, _ int, _ time.Duration) {
+		anywhere := func(w *ward, _ int) bool { return w.IntN(300*len(w.slots)) == 0 }
+		if w.run(illness{crashes: anywhere}, day); w.result != nil {
+			require.Equal(t, GaveUp, w.result.Outcome)
+			return
+		}
+		for _, n := range w.working()[:3] {
+			n.Up, n.DownForMs = false, time.Hour.Milliseconds()
+		}
+		w.run(illness{}, day+time.Hour)
+		require.NotNil(t, w.plan)
+		require.Nil(t, w.result)
+	})
+}
+
+func TestBlameOutlastsTheAllocationAndExpires(t *testing.T) {
+	stored := newWard(0, 1, nil).run(illness{crashes: on("n1", time.Hour)}, 2*time.Hour).s.History().Blames
+	next := newWard(0, 1, stored)
+	require.NotContains(t, next.slots, "n1")
+	require.Contains(t, fmt.Sprint(next.events), "n1 was evicted")
+	stored[0].LastUnixMs = start.Add(-blame.Life).UnixMilli()
+	require.Contains(t, newWard(0, 1, stored).slots, "n1")
+}
+
+func TestWithNoSpareLeftTheNextAllocationTriesTheNode(t *testing.T) {
+	w := newWard(0, 1, nil)
+	w.state.Nodes[len(w.slots)].Up = false
+	w.run(illness{crashes: on("n1", time.Hour)}, day)
+	require.Equal(t, Stopped, w.result.Outcome)
+	require.True(t, w.result.Requeue)
+
+	stored := w.s.History().Blames
+	next := newWard(0, 1, stored).run(illness{crashes: on("n1", 0)}, day)
+	next.wantOnlyBlamed(t, 0, "n1")
+	next = newWard(0, 1, stored).run(illness{crashes: inSlot(1, 0)}, day)
+	require.Equal(t, GaveUp, next.result.Outcome)
+	require.Empty(t, next.evicted())
+}
