@@ -121,6 +121,7 @@ from --topology, or from Slurm's topology.`,
 	f.DurationVar(&c.Heartbeat, "heartbeat", 0, "how long a message between nodes may take; a node is taken for dead when its answer is five of these late, or more while answers come late (default 250ms, and up to 2s in a large cluster)")
 	f.DurationVar(&c.AttemptDeadline, "attempt-deadline", c.AttemptDeadline, "how long a checkpoint may take to be saved before it is skipped")
 	f.Var((*units.Rate)(&c.DrainRate), "drain-rate", "cap on the whole job's writes to the store, such as 20GB/s (default none)")
+	f.DurationVar(&c.DurableWithin, "durable-within", c.DurableWithin, "how old the newest durable checkpoint may get while the drain rests, to spare full nodes; with 0 it never rests")
 	f.IntVar(&c.StoreSlots, "store-slots", 0, "nodes that use the store at once (default found by measuring)")
 	f.StringVar(&c.Name, "name", "", "this node's name in the cluster (default the host name)")
 	f.StringVar(&c.Host, "host", "", "the name that the launcher knows this machine by (default the host name)")

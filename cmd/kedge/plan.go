@@ -132,6 +132,7 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.DurationVar(&c.Repair, "repair", c.Repair, "how long a lost node stays away")
 	flags.IntVar(&c.Keep, "keep", c.Keep, "saved checkpoints to keep")
 	flags.Var(&rule, "keep-durable", retention.Usage)
+	flags.DurationVar(&c.DurableWithin, "durable-within", c.DurableWithin, "how old the newest durable checkpoint may get while the drain rests; with 0 it never rests")
 	flags.DurationVar(&c.Step, "step", 0, "the time of one step, if --keep-durable counts steps")
 	flags.IntVar(&c.Copies, "copies", c.Copies, "domains that hold each shard")
 	flags.IntVar(&c.Runs, "runs", c.Runs, "runs to average, each with its own failures")

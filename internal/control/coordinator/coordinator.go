@@ -208,5 +208,8 @@ func (c *Coordinator) Cancel(id uint64) { c.desk.Cancel(id) }
 // Untold returns a node whose orders are out of date for no reason, with what it should have. It is for tests.
 func (c *Coordinator) Untold() (name string, sent, due *pb.Down) { return c.sender.Untold() }
 
+// DrainRests reports whether a saved checkpoint is being left to wait. It is for tests.
+func (c *Coordinator) DrainRests() bool { return c.work.DrainStatus().RestsMs > 0 }
+
 // Stored returns the last entry that the store log is known to have. Nothing changes it.
 func (c *Coordinator) Stored() *pb.Ledger { return c.cat.Stored }

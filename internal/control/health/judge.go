@@ -108,7 +108,7 @@ func ownIntervalMs(events []*pb.Event) int64 {
 
 // drainStillMs is how long the store has got nothing while it had something to get.
 func drainStillMs(s *pb.Status, saved *pb.CheckpointInfo) int64 {
-	if s.Drain.GetId() != 0 || saved.GetState() != pb.StateSaved {
+	if s.Drain.GetId() != 0 || s.Drain.GetRestsMs() > 0 || saved.GetState() != pb.StateSaved {
 		return s.Drain.GetStillMs()
 	}
 	since := s.NowUnixMs

@@ -420,12 +420,13 @@ type Settings struct {
 	Copies            uint32                 `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
 	RestoreWaitMs     int64                  `protobuf:"varint,4,opt,name=restore_wait_ms,json=restoreWaitMs,proto3" json:"restore_wait_ms,omitempty"`
 	AttemptDeadlineMs int64                  `protobuf:"varint,5,opt,name=attempt_deadline_ms,json=attemptDeadlineMs,proto3" json:"attempt_deadline_ms,omitempty"`
-	IntervalMs        int64                  `protobuf:"varint,6,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`                 // 0: from the measured cost and failure rate
-	DrainBytesPerS    int64                  `protobuf:"varint,7,opt,name=drain_bytes_per_s,json=drainBytesPerS,proto3" json:"drain_bytes_per_s,omitempty"` // 0: no cap
-	StoreSlots        uint32                 `protobuf:"varint,8,opt,name=store_slots,json=storeSlots,proto3" json:"store_slots,omitempty"`                 // 0: found by measuring
-	Nodes             uint32                 `protobuf:"varint,9,opt,name=nodes,proto3" json:"nodes,omitempty"`                                             // in the allocation; 0: unknown
-	HeartbeatMs       int64                  `protobuf:"varint,10,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`             // the shortest; 0: by the size of the cluster alone
-	KeepRule          string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                       // all of --keep-durable; keep_durable is its plain number
+	IntervalMs        int64                  `protobuf:"varint,6,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`                    // 0: from the measured cost and failure rate
+	DrainBytesPerS    int64                  `protobuf:"varint,7,opt,name=drain_bytes_per_s,json=drainBytesPerS,proto3" json:"drain_bytes_per_s,omitempty"`    // 0: no cap
+	StoreSlots        uint32                 `protobuf:"varint,8,opt,name=store_slots,json=storeSlots,proto3" json:"store_slots,omitempty"`                    // 0: found by measuring
+	Nodes             uint32                 `protobuf:"varint,9,opt,name=nodes,proto3" json:"nodes,omitempty"`                                                // in the allocation; 0: unknown
+	HeartbeatMs       int64                  `protobuf:"varint,10,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`                // the shortest; 0: by the size of the cluster alone
+	KeepRule          string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                          // all of --keep-durable; keep_durable is its plain number
+	DurableWithinMs   int64                  `protobuf:"varint,400,opt,name=durable_within_ms,json=durableWithinMs,proto3" json:"durable_within_ms,omitempty"` // how old a drain that rests may let the newest durable checkpoint get; 0: it never rests
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -535,6 +536,13 @@ func (x *Settings) GetKeepRule() string {
 		return x.KeepRule
 	}
 	return ""
+}
+
+func (x *Settings) GetDurableWithinMs() int64 {
+	if x != nil {
+		return x.DurableWithinMs
+	}
+	return 0
 }
 
 type Report struct {
@@ -3000,6 +3008,7 @@ type TaskReport struct {
 	StoredBytes   int64                  `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // DRAIN: the size of the file written
 	NoRoom        bool                   `protobuf:"varint,7,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                // with error: there was no room for what it wrote
 	Unreadable    bool                   `protobuf:"varint,8,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                      // with error: a CHECK_STORE could read the store, but not this file
+	SlowdownUs    int64                  `protobuf:"varint,400,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"`  // DRAIN, with done: about how long it has held up the node's ranks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3090,6 +3099,13 @@ func (x *TaskReport) GetUnreadable() bool {
 	return false
 }
 
+func (x *TaskReport) GetSlowdownUs() int64 {
+	if x != nil {
+		return x.SlowdownUs
+	}
+	return 0
+}
+
 var File_node_proto protoreflect.FileDescriptor
 
 const file_node_proto_rawDesc = "" +
@@ -3119,7 +3135,7 @@ const file_node_proto_rawDesc = "" +
 	"\bDiskSite\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
-	"\x04stay\x18\x03 \x01(\x06R\x04stay\"\xf4\x02\n" +
+	"\x04stay\x18\x03 \x01(\x06R\x04stay\"\xa1\x03\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04keep\x18\x01 \x01(\rR\x04keep\x12!\n" +
 	"\fkeep_durable\x18\x02 \x01(\rR\vkeepDurable\x12\x16\n" +
@@ -3134,7 +3150,8 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18\t \x01(\rR\x05nodes\x12!\n" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
-	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xcd\x04\n" +
+	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\x12+\n" +
+	"\x11durable_within_ms\x18\x90\x03 \x01(\x03R\x0fdurableWithinMs\"\xcd\x04\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -3399,7 +3416,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05FETCH\x10\x02\x12\t\n" +
 	"\x05CHECK\x10\x03\x12\x0f\n" +
 	"\vCHECK_STORE\x10\x04\x12\t\n" +
-	"\x05STAGE\x10\x05\"\xdb\x01\n" +
+	"\x05STAGE\x10\x05\"\xfd\x01\n" +
 	"\n" +
 	"TaskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -3412,7 +3429,9 @@ const file_node_proto_rawDesc = "" +
 	"\ano_room\x18\a \x01(\bR\x06noRoom\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\b \x01(\bR\n" +
-	"unreadable*W\n" +
+	"unreadable\x12 \n" +
+	"\vslowdown_us\x18\x90\x03 \x01(\x03R\n" +
+	"slowdownUs*W\n" +
 	"\aSeating\x12\f\n" +
 	"\bNO_RANKS\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -1351,6 +1351,7 @@ type DrainStatus struct {
 	LastTookMs    int64                  `protobuf:"varint,7,opt,name=last_took_ms,json=lastTookMs,proto3" json:"last_took_ms,omitempty"`    // the last whole drain
 	StillMs       int64                  `protobuf:"varint,8,opt,name=still_ms,json=stillMs,proto3" json:"still_ms,omitempty"`               // since the drain in hand last moved a byte
 	LastStallMs   int64                  `protobuf:"varint,9,opt,name=last_stall_ms,json=lastStallMs,proto3" json:"last_stall_ms,omitempty"` // the part of last_took_ms that was a stall
+	RestsMs       int64                  `protobuf:"varint,400,opt,name=rests_ms,json=restsMs,proto3" json:"rests_ms,omitempty"`             // the longest that a saved checkpoint is yet left to wait, since a drain would slow the job
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1444,6 +1445,13 @@ func (x *DrainStatus) GetStillMs() int64 {
 func (x *DrainStatus) GetLastStallMs() int64 {
 	if x != nil {
 		return x.LastStallMs
+	}
+	return 0
+}
+
+func (x *DrainStatus) GetRestsMs() int64 {
+	if x != nil {
+		return x.RestsMs
 	}
 	return 0
 }
@@ -1881,7 +1889,7 @@ const file_status_proto_rawDesc = "" +
 	"skipDetail\x12\x18\n" +
 	"\awaiting\x18( \x01(\bR\awaiting\x12\x1a\n" +
 	"\bprogress\x18) \x01(\x03R\bprogress\x12(\n" +
-	"\x10saves_since_stop\x18* \x01(\rR\x0esavesSinceStop\"\x88\x02\n" +
+	"\x10saves_since_stop\x18* \x01(\rR\x0esavesSinceStop\"\xa4\x02\n" +
 	"\vDrainStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1894,7 +1902,8 @@ const file_status_proto_rawDesc = "" +
 	"\flast_took_ms\x18\a \x01(\x03R\n" +
 	"lastTookMs\x12\x19\n" +
 	"\bstill_ms\x18\b \x01(\x03R\astillMs\x12\"\n" +
-	"\rlast_stall_ms\x18\t \x01(\x03R\vlastStallMs\"\xc6\x02\n" +
+	"\rlast_stall_ms\x18\t \x01(\x03R\vlastStallMs\x12\x1a\n" +
+	"\brests_ms\x18\x90\x03 \x01(\x03R\arestsMs\"\xc6\x02\n" +
 	"\x06Totals\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x04R\x05saved\x12\x18\n" +

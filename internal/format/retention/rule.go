@@ -147,3 +147,13 @@ func (r *Rule) Set(text string) error {
 
 // Type implements pflag.Value.
 func (*Rule) Type() string { return "rule" }
+
+// Within shortens a time between two durable checkpoints, so that each period of the rule's spacings in time gets one.
+func (r Rule) Within(gap time.Duration) time.Duration {
+	for _, t := range r.Terms {
+		if t.Steps == 0 {
+			gap = min(gap, t.Every/2)
+		}
+	}
+	return gap
+}

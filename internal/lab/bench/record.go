@@ -24,6 +24,7 @@ type Record struct {
 	Turn, Host, Hosts int
 	Interval          time.Duration // of work between checkpoints, in the job that the trial stands for
 	PackedShare       float64       // of its checkpoints cost what the first did
+	Rests             bool          // its drain can
 
 	Alone, Idle, Drain Span
 	First              Save

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"halyard.example/kedge/internal/control/timing"
 )
 
 // packedShare of Kedge's checkpoints go to the store, which takes an uncompressed one in 6.7. An ocean packs to half.
@@ -82,8 +84,22 @@ func (r *Record) costs(step stepper) map[string]float64 {
 	pause, later := mean(r.Saves, func(s Save) float64 { return s.Pause.Seconds() }), mean(r.Saves, slowdown)
 	checkpoint := pause + r.PackedShare*first + (1-r.PackedShare)*later
 	costs[figureSave], costs[figureCheckpoint] = 1000*later, 1000*checkpoint
-	costs[figureLost] = 100 * (1 - r.Interval.Seconds()/(r.Interval.Seconds()*draining/alone+checkpoint))
+	lost := func(pace float64) float64 {
+		return 1 - r.Interval.Seconds()/(r.Interval.Seconds()*pace/alone+checkpoint)
+	}
+	if costs[figureLost] = 100 * lost(draining); r.Rests {
+		share, undone := r.rest(draining/idle - 1)
+		costs[figureResting] = 100 * (lost(idle+share*(draining-idle)) + undone)
+	}
 	return costs
+}
+
+// rest returns the share of the time for which a drain runs that slows the job by so much, with the default settings.
+// It also returns the share that outages then undo, beyond what they would with no rest.
+func (r *Record) rest(slowdown float64) (share, undone float64) {
+	took := time.Duration(float64(r.Interval) / r.PackedShare)
+	period := max(took, timing.DrainPeriod(time.Duration(slowdown*float64(took)), took, timing.DurableWithin))
+	return took.Seconds() / period.Seconds(), (period - took).Seconds() / 2 / timing.BetweenOutages.Seconds()
 }
 
 // seconds shows when the time was lost.

@@ -22,6 +22,7 @@ const (
 	figureSave       = "slowdown ms"
 	figureCheckpoint = "checkpoint ms"
 	figureLost       = "runtime lost %"
+	figureResting    = "with the drain resting %"
 
 	figureStart      = "busy at start s"
 	figureFirstPause = "first pause ms"
@@ -40,7 +41,7 @@ const (
 var tables = [][]string{
 	{figureStart, figureFirstPause, figurePause, figureToSaved, figureMemory, figureAgents, figureIdleCore, figureStoreShare,
 		figureRestore, figureRecovery, figureTransfer, figureClockDoubt},
-	{figureAlone, figureIdle, figureDrain, figureFirst, figureSave, figureCheckpoint, figureLost},
+	{figureAlone, figureIdle, figureDrain, figureFirst, figureSave, figureCheckpoint, figureLost, figureResting},
 }
 
 // replays are made if the last of their takers had any gap.

@@ -48,6 +48,12 @@ func (s system) has(variation string) bool { return slices.Contains(s.chosen, va
 func (s system) isKedge() bool             { return s.backend == "kedge" }
 func (s system) kedge() string             { return s.program + "-kedge" }
 
+// drainRests is false for a build whose drain never stops.
+func (s system) drainRests(ctx context.Context) bool {
+	help, _ := exec.CommandContext(ctx, s.kedge(), "agent", "--help").Output() // one that cannot run fails the trial later
+	return strings.Contains(string(help), "--durable-within")
+}
+
 func parseSystem(spec string, cfg *Config) (s system, err error) {
 	head, prefix, _ := strings.Cut(spec, ":")
 	words := strings.Split(head, "+")

@@ -75,7 +75,7 @@ func (b *bench) try(ctx context.Context, s system, turn int) (*Record, error) {
 	t.record = &Record{System: s.name, Turn: turn, Host: b.Host, Hosts: max(1, len(b.Hosts)), Interval: intervalFor(b.Bytes),
 		Figures: map[string]float64{}}
 	if s.isKedge() && t.drainRate() > 0 {
-		t.record.PackedShare = packedShare(b.Data)
+		t.record.PackedShare, t.record.Rests = packedShare(b.Data), s.drainRests(ctx)
 	}
 	if b.WithoutAVX512 {
 		t.env = append(t.env, withoutAVX512...)

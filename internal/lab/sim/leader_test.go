@@ -154,6 +154,7 @@ func (w *world) stepLeader(l *leader) {
 			l.c.Beat()
 			l.held = new(l.c.Step(w.now))
 			checkPictures(w, l)
+			checkRest(w, l)
 			if name, sent, due := l.c.Untold(); name != "" && !l.held.Again {
 				w.violate("%s was left with the orders %v, and not given %v", name, sent, due)
 			}

@@ -360,7 +360,7 @@ func (w *world) runTask(n *node, t *pb.Task) *pb.TaskReport {
 			report.Error = errStore.Error()
 		case t.Kind == pb.Task_DRAIN:
 			w.files[t.StoreKey] = fmt.Append(nil, "good")
-			w.drained[t.StoreKey] = true
+			w.drained[t.StoreKey], report.SlowdownUs = true, w.drainCost.Microseconds()
 		}
 	}
 	if report.Corrupt {

@@ -125,6 +125,10 @@ plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.
 simulation=TestACheckpointSurvivesARow
 plant rows-ignored control/placement/zones.go 's/zones\[rack.Name\] = domain/_ = domain/'
 
+simulation=TestADrainThatRests
+plant rest-beside-a-pin control/coordinator/storework/rest.go 's/ || w.storeIsNeeded(next)//'
+plant rest-without-limit control/coordinator/storework/rest.go 's/w.lastDrain, w.durableWithin())/w.lastDrain, time.Hour)/'
+
 simulation=TestHandOvers
 plant donors-count control/coordinator/copies/copies.go 's/if !c.cat.HasDonors() {/if true {/'
 plant donors-take-copies control/coordinator/fleet/fleet.go 's/n.Live() && !n.Donor()/n.Live()/'

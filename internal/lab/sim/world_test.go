@@ -72,6 +72,7 @@ type world struct {
 	unpinned   map[uint64]bool
 
 	grey
+	resting
 	commands
 	truth
 	violation string

@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/node/briefing"
@@ -34,6 +35,7 @@ type Config struct {
 	Keep, Copies                 int
 	Nodes, StoreSlots            int
 	RestoreWait, AttemptDeadline time.Duration
+	DurableWithin                time.Duration // 0: the drain never rests
 	Heartbeat                    time.Duration // 0: by the size of the cluster
 	Interval                     time.Duration // 0: from the measured cost and failure rate
 	Log                          *slog.Logger
@@ -49,7 +51,7 @@ type Config struct {
 func Defaults() Config {
 	c := Config{
 		Listen: ":0", Keep: 2, Copies: 2, KeepRule: retention.Rule{Last: 2},
-		RestoreWait: 30 * time.Second, AttemptDeadline: 2 * time.Minute, Interval: 5 * time.Minute,
+		RestoreWait: 30 * time.Second, AttemptDeadline: 2 * time.Minute, Interval: 5 * time.Minute, DurableWithin: timing.DurableWithin,
 	}
 	if job := os.Getenv("SLURM_JOB_ID"); job != "" {
 		c.Allocation = "slurm-" + job + "." + cmp.Or(os.Getenv("SLURM_RESTART_COUNT"), "0")
@@ -69,6 +71,7 @@ func (c *Config) complete() error {
 		{c.Keep < 1 || c.Keep > maxKeep, fmt.Sprintf("--keep must be from 1 to %d", maxKeep)},
 		{c.Copies < 2 || c.Copies > 3, "--copies must be 2 or 3"},
 		{c.Nodes < 0 || c.StoreSlots < 0, "--nodes and --store-slots cannot be negative"},
+		{c.DurableWithin < 0, "--durable-within cannot be negative; with 0 the drain never rests"},
 		{c.Heartbeat < 0 || c.Heartbeat > 4*time.Second, "--heartbeat must be 4s at most"},
 		{c.RestoreWait < time.Millisecond || c.AttemptDeadline < time.Millisecond, "--restore-wait and --attempt-deadline must be 1ms or more"},
 		{!utf8.ValidString(c.Name + c.Host + c.Socket + c.Allocation + c.Advertise), "--name, --host, --socket, --allocation and --advertise must be valid UTF-8"},
@@ -113,7 +116,7 @@ func (c *Config) hello(control, data string) *pb.Hello {
 			Keep: uint32(c.Keep), KeepDurable: uint32(c.KeepRule.Last), KeepRule: c.KeepRule.String(), Copies: uint32(c.Copies),
 			HeartbeatMs:   c.Heartbeat.Milliseconds(),
 			RestoreWaitMs: c.RestoreWait.Milliseconds(), AttemptDeadlineMs: c.AttemptDeadline.Milliseconds(),
-			IntervalMs: c.Interval.Milliseconds(), DrainBytesPerS: c.DrainRate,
+			IntervalMs: c.Interval.Milliseconds(), DrainBytesPerS: c.DrainRate, DurableWithinMs: c.DurableWithin.Milliseconds(),
 			StoreSlots: uint32(c.StoreSlots), Nodes: uint32(c.Nodes),
 		},
 	}

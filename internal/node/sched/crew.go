@@ -85,7 +85,10 @@ func (w *Worker) account() {
 	if w.among != nil {
 		before := w.used
 		w.used = ThreadTime()
-		w.crew.s.meter.spread.Add(int64(w.used - before))
+		s := w.crew.s
+		if s.meter.spread.Add(int64(w.used - before)); w.crew == &s.Others {
+			s.meter.others.Add(int64(w.used - before))
+		}
 	}
 }
 

@@ -38,6 +38,8 @@ func (t *task) drain(ctx context.Context, key string) error {
 	if err := r.ReadIndex(ctx); err != nil {
 		return err
 	}
+	before := t.set.Sched.SlowdownBesideSaves()
+	defer func() { t.slowed.Store(int64(t.set.Sched.SlowdownBesideSaves() - before)) }()
 	// A chunk is never stored larger than it is, and its place takes less than its hash.
 	limit := r.Index.Bytes() + 2*r.Index.EncodedBytes() + tier.Block
 	return t.set.sources.Store.Pour(ctx, key, limit, func(sink store.Sink) error {

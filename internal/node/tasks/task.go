@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
@@ -26,6 +27,7 @@ type task struct {
 	read    restore.Tally
 	drained atomic.Int64 // of the bundle's bytes
 	stored  atomic.Int64
+	slowed  atomic.Int64 // the ranks, by a drain; a duration
 	done    bool
 	err     error
 }
@@ -107,7 +109,7 @@ func (t *task) perform(ctx context.Context, order *pb.Task) error {
 }
 
 func (t *task) report() *pb.TaskReport {
-	report := &pb.TaskReport{Id: t.order.Id, Done: t.done, StoredBytes: t.stored.Load()}
+	report := &pb.TaskReport{Id: t.order.Id, Done: t.done, StoredBytes: t.stored.Load(), SlowdownUs: time.Duration(t.slowed.Load()).Microseconds()}
 	// A task that verifies two tiers counts both, so that the leader sees it move throughout.
 	if report.BytesDone = t.read.Total(); t.order.Kind == pb.Task_DRAIN {
 		report.BytesDone = t.drained.Load()

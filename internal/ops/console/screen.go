@@ -42,7 +42,7 @@ func screen(s *pb.Status, m *health.Summary) string {
 	}
 	w.section("Durable").add(1, "%s", describePoint(m.Durable)+suffix(m.Lost > 0, "; %s lost", health.Count(m.Lost, "checkpoint"))+
 		suffix(m.PinsNotDurable > 0, "; %s not yet", health.Count(m.PinsNotDurable, "pin")))
-	w.section("Drain").add(1, "%s", describeDrain(s.Drain, m.DrainStalledMs))
+	w.section("Drain").add(1, "%s", describeDrain(s.Drain, m.DrainStalledMs, s.Settings.GetDurableWithinMs()))
 	w.section("Run").add(1, "%s", describeRun(s, m))
 	w.section("Moving").add(1, "%s", m.Handover)
 	addRuntime(w, m.Runtime, len(m.Problems) == 0)
@@ -98,7 +98,10 @@ func describePoint(p *health.Point) string {
 	return fmt.Sprintf("%d (step %d), taken %s ago", p.ID, p.Step, health.Span(p.AgeMs))
 }
 
-func describeDrain(d *pb.DrainStatus, stalledMs int64) string {
+func describeDrain(d *pb.DrainStatus, stalledMs, withinMs int64) string {
+	if d.GetRestsMs() > 0 {
+		return fmt.Sprintf("resting for up to %s, to spare the ranks' cores; the durable checkpoint stays under %s old", health.Span(d.RestsMs), health.Span(withinMs))
+	}
 	if d.GetId() == 0 {
 		return "idle" + suffix(d.GetLastTookMs() > 0, "; the last took %s", health.Span(d.GetLastTookMs()))
 	}

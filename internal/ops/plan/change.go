@@ -63,6 +63,7 @@ func (c Config) resumeTime(read float64) float64 {
 // allocate starts an allocation, whose nodes are all well.
 func (r *run) allocate(start float64) {
 	r.allocations++
+	r.began, r.restsUntil, r.drainDebt = start, 0, 0
 	if r.stopAt, r.spares = never, nil; r.Allocation > 0 {
 		r.stopAt = start + r.stopAfter()
 	}

@@ -51,6 +51,7 @@ type Config struct {
 	Keep, KeepDurable        int
 	KeepTerms                []retention.Term // the rest of --keep-durable
 	Step                     time.Duration    // of work; only a term of steps needs it
+	DurableWithin            time.Duration    // 0: the drain never rests
 	Copies                   int
 	Runs                     int // simulated, each with its own failures
 	Seed                     uint64
@@ -105,7 +106,7 @@ func (c Config) meanTimes() []time.Duration {
 
 func (c Config) waits() []time.Duration {
 	return []time.Duration{
-		c.Allocation, c.Queue, c.Overhead, c.Pause, c.Slowdown, c.SaveTime, c.Notice, c.Relaunch, c.SetUp, c.NodeWait, c.RestoreWait, c.Repair,
+		c.Allocation, c.Queue, c.Overhead, c.Pause, c.Slowdown, c.SaveTime, c.Notice, c.Relaunch, c.SetUp, c.NodeWait, c.RestoreWait, c.Repair, c.DurableWithin,
 	}
 }
 

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/mtls"
+	"halyard.example/kedge/internal/base/sizing"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/node/transfer"
 )
 
@@ -79,16 +82,32 @@ func (c Config) cost() Cost {
 	if !c.Diskless {
 		k.Disk = n.onBeats(c.copyBytes()*float64(c.Copies)/chunkBytes, chunkBytes/float64(n.DiskWorkRate), span/saveBeat)
 	}
+	k.Drain = c.drainCost() * min(1, c.Interval.Seconds()/max(c.drainTime(), c.drainPeriod()))
+	k.Copy, k.Disk, k.Idle = c.slowest()*k.Copy, c.slowest()*k.Disk, c.growth()*k.Idle
+	return k
+}
+
+// drainCost is the seconds that one whole drain takes from the job.
+func (c Config) drainCost() float64 {
+	n := c.Node
+	if n == nil || c.hasCore() {
+		return 0
+	}
 	chunk := chunkBytes * c.copyBytes() / float64(c.State) // as the drain reads it
 	eachChunk := chunkBytes / c.Compression / float64(n.StoreWorkRate)
 	if !c.Diskless {
 		eachChunk += chunk / float64(n.DiskWorkRate)
 	}
-	share := min(1, c.Interval.Seconds()/c.drainTime())
-	k.Drain = share * n.onBeats(float64(c.State)/chunkBytes, eachChunk, c.drainTime()/drainBeat)
-	k.Copy, k.Disk = c.slowest()*k.Copy, c.slowest()*k.Disk
-	k.Drain, k.Idle = c.growth()*k.Drain, c.growth()*k.Idle
-	return k
+	return c.growth() * n.onBeats(float64(c.State)/chunkBytes, eachChunk, c.drainTime()/drainBeat)
+}
+
+// drainPeriod is the most seconds from when a drained checkpoint was taken until the next drain, or 0 if that does not rest.
+func (c Config) drainPeriod() float64 {
+	if c.mode() != sizing.EveryCall {
+		return 0
+	}
+	duration := func(seconds float64) time.Duration { return time.Duration(min(seconds, 1e9) * float64(time.Second)) }
+	return retention.Rule{Terms: c.KeepTerms}.Within(timing.DrainPeriod(duration(c.drainCost()), duration(c.drainTime()), c.DurableWithin)).Seconds()
 }
 
 // A job waits for its worst node. Delays have a long tail, so the worst of n grows as a power of n. The powers are fitted

@@ -96,3 +96,16 @@ func TestOnlyACoreThatTheJobGivesUpIsLost(t *testing.T) {
 	require.Zero(t, spare.Core)
 	require.InEpsilon(t, 100.0/128, simulated(t, c).Lost.Total-spare.Total, 0.03)
 }
+
+func TestADrainThatRestsTradesItsCostForLag(t *testing.T) {
+	c := full()
+	c.Node.StoreWorkRate, c.Pause, c.NodeFailure, c.RackFailure = 40e9, time.Second, 0, 0
+	busy := simulated(t, c)
+	c.DurableWithin = 3 * time.Hour
+	resting := simulated(t, c)
+	require.Less(t, resting.Durable, busy.Durable/3)
+	require.Less(t, resting.Lost.Slowdown, busy.Lost.Slowdown/2)
+	require.InEpsilon(t, busy.Lost.Pauses, resting.Lost.Pauses, 0.1)
+	require.Greater(t, resting.DurableLagMeanS, 1.5*busy.DurableLagMeanS)
+	require.Less(t, resting.DurableLagMaxS, c.DurableWithin.Seconds())
+}

@@ -1,6 +1,10 @@
 package plan
 
-import "time"
+import (
+	"time"
+
+	"halyard.example/kedge/internal/control/timing"
+)
 
 // Defaults describes 2,048 nodes with so many cores and 40 GB each.
 func Defaults(cores int) Config {
@@ -11,7 +15,7 @@ func Defaults(cores int) Config {
 		Outage: 200 * 24 * time.Hour, MachineOutage: 200 * 24 * time.Hour, OutageRacks: 16, Repair: 24 * time.Hour,
 		Relaunch: time.Minute, RestoreWait: 30 * time.Second, AgentCore: CheaperCore, Change: Drain,
 		MemoryRate: all(1.5e9), NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9, Compression: 1,
-		NodeFailure: 3 * time.Hour, RackFailure: 30 * 24 * time.Hour, Keep: 2, KeepDurable: 2, Copies: 2, Runs: 8, Seed: 1,
+		NodeFailure: 3 * time.Hour, RackFailure: 30 * 24 * time.Hour, Keep: 2, KeepDurable: 2, Copies: 2, DurableWithin: timing.DurableWithin, Runs: 8, Seed: 1,
 		Node: &Node{
 			Cores: cores, PackRate: all(1.4e9), SaveRate: all(170e6), InterruptRate: all(1e9), DiskWorkRate: all(21e9), StoreWorkRate: all(3.3e9),
 			CoreRate: 1.4e9, Barrier: 20 * time.Millisecond, IdlePercent: 0.2,

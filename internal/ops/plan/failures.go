@@ -42,7 +42,7 @@ func (r *run) fail(first, count int) {
 	if r.failures++; count > r.RackSize {
 		r.outages++
 	}
-	r.attempt, r.savedAt = nil, never
+	r.attempt, r.savedAt, r.restsUntil = nil, never, 0
 	if r.now >= r.blocked && r.absent(r.safe) > 0 {
 		r.safe.staged = true
 		clear(r.safe.missing)

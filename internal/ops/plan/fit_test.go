@@ -33,7 +33,7 @@ func (m machines) job(core AgentCore, barrier time.Duration) Config {
 	n := c.Node
 	n.PackRate, n.SaveRate, n.InterruptRate, n.DiskWorkRate = seven(m.pack), seven(m.save), seven(m.interrupt), seven(m.diskWork)
 	n.StoreWorkRate, n.CoreRate, n.Barrier = 7*bucketWorkRate, m.core*1e6, barrier
-	c.Pause = c.CopyTime()
+	c.Pause, c.DurableWithin = c.CopyTime(), 0 // their drain never rested
 	return c
 }
 

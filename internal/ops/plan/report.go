@@ -63,6 +63,7 @@ type Report struct {
 
 	TimeToSavedS    float64 `json:"time_to_saved_s"`
 	DrainS          float64 `json:"drain_s"`
+	DrainPeriodS    float64 `json:"drain_period_s"` // the longest from one drain to the next, if it rests
 	DurableLagMeanS float64 `json:"durable_lag_mean_s"`
 	DurableLagMaxS  float64 `json:"durable_lag_max_s"`
 
@@ -165,7 +166,7 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 	share := func(field func(tally) float64) float64 { return onWorkingNodes(sum(field)) }
 	work := onWorkingNodes(c.Work.Seconds())
 	cost := share(func(t tally) float64 { return t.pause })
-	paused := cost * c.Pause.Seconds() / max(c.cost().total(), 1e-9)
+	paused := (cost - share(func(t tally) float64 { return t.drains })) * c.Pause.Seconds() / max(c.cost().total()-c.cost().Drain, 1e-9)
 	r := &Report{
 		Lost: Lost{
 			Total: 100 - (1-c.coreShare())*work, Core: c.coreShare() * work, Wall: 100 * (1 - c.Work.Seconds()/wall),
@@ -180,7 +181,7 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 		Saved: sum(func(t tally) float64 { return t.saved }), Skipped: sum(func(t tally) float64 { return t.skipped }),
 		Durable: sum(func(t tally) float64 { return t.durable }), Failures: sum(func(t tally) float64 { return t.failures }),
 		Fallbacks:    sum(func(t tally) float64 { return t.fallbacks }),
-		StagingBytes: c.State, TimeToSavedS: c.saveTime(), DrainS: c.drainTime(), DurableLagMeanS: sum(func(t tally) float64 { return t.lagArea }) / length,
+		StagingBytes: c.State, TimeToSavedS: c.saveTime(), DrainS: c.drainTime(), DrainPeriodS: c.drainPeriod(), DurableLagMeanS: sum(func(t tally) float64 { return t.lagArea }) / length,
 	}
 	r.OverlapNodeHours, r.OverlapPercent = overlap*float64(c.Nodes+c.Spares)/time.Hour.Seconds(), 100*overlap/length
 	var local, stored int

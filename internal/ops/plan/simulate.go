@@ -65,6 +65,7 @@ type tally struct {
 	real, pause, redone, resume, allocation      float64
 	saved, skipped, durable, failures, fallbacks float64
 	allocations, queued, starved, outages        float64 // queued counts the allocations that the job waited for
+	drains                                       float64 // the part of pause that they took
 	lagArea, lagMax, overlap                     float64
 	localMax, storeMax                           int
 }
@@ -79,14 +80,17 @@ type run struct {
 	limits catalog.Limits
 	known  map[uint64]*checkpoint
 
-	eachCosts   float64 // of the checkpoints
-	now, work   float64
-	blocked     float64  // the job does not work until then
-	blame       *float64 // for that
-	sinceCall   float64  // the work done at the last call
-	attempt     *checkpoint
-	safe        *checkpoint // the last one saved or restored
-	durableTime float64     // when the newest durable checkpoint was taken
+	eachCosts         float64 // of the checkpoints, without the drain
+	drainShare        float64 // of the job's time, that a drain takes while it lasts
+	drainDebt         float64 // which the calls pay off
+	began, restsUntil float64 // the allocation; the drain
+	now, work         float64
+	blocked           float64  // the job does not work until then
+	blame             *float64 // for that
+	sinceCall         float64  // the work done at the last call
+	attempt           *checkpoint
+	safe              *checkpoint // the last one saved or restored
+	durableTime       float64     // when the newest durable checkpoint was taken
 
 	spares pool
 
@@ -96,7 +100,8 @@ type run struct {
 func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, error) {
 	r := &run{
 		Config: c, layout: l, random: rand.New(rand.NewPCG(c.Seed, seed)), known: map[uint64]*checkpoint{},
-		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{}, eachCosts: c.cost().total(),
+		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{},
+		eachCosts: c.cost().total() - c.cost().Drain, drainShare: c.drainCost() / c.drainTime(),
 	}
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Activate{}})
 	r.limits = catalog.Limits{Saved: c.Keep, Durable: retention.Rule{Last: c.KeepDurable, Terms: c.KeepTerms}}
@@ -107,7 +112,7 @@ func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, erro
 	for total := c.Work.Seconds(); ; {
 		start := max(r.now, r.blocked)
 		doneAt, callAt := start+total-r.work, start+r.sinceCall+c.Interval.Seconds()-r.work
-		next := min(doneAt, callAt, r.savedAt, r.drainedAt, r.repairedAt, r.failsAt, max(r.stopAt, start))
+		next := min(doneAt, callAt, r.savedAt, r.drainedAt, r.wakesAt(), r.repairedAt, r.failsAt, max(r.stopAt, start))
 		r.advance(next)
 		switch next {
 		case doneAt:
@@ -117,6 +122,9 @@ func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, erro
 			r.save()
 		case r.drainedAt:
 			r.finishDrain()
+		case r.restsUntil:
+			r.restsUntil = 0
+			r.tend()
 		case r.repairedAt:
 			r.repair()
 		case r.failsAt:
@@ -153,7 +161,9 @@ func (r *run) call() {
 		return
 	}
 	r.attempt, r.savedAt = &checkpoint{work: r.work, taken: r.now}, r.now+r.saveTime()
-	r.block(r.eachCosts, &r.pause)
+	paid := min(r.drainDebt, r.drainShare*r.Interval.Seconds())
+	r.block(r.eachCosts+paid, &r.pause)
+	r.drains, r.drainDebt = r.drains+paid, r.drainDebt-paid
 }
 
 func (r *run) save() {
@@ -181,7 +191,7 @@ func (r *run) tend() {
 	}
 	r.localMax, r.storeMax = max(r.localMax, local), max(r.storeMax, stored)
 	if k := r.cat.Find(r.cat.Drain.Id); k == nil || !r.cat.Drainable(k) || !r.whole(k) {
-		r.startDrain(r.cat.Policy().NextDrain(r.whole))
+		r.startDrain(r.nextDrain())
 	}
 	kept := r.cat.Policy().Retained(r.limits, r.whole)
 	if r.Diskless {
@@ -204,10 +214,25 @@ func (r *run) tend() {
 	r.cat.Apply(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Swept_{Swept: &pb.Upkeep_Swept{Dirs: r.cat.Stored.Tombstones}}}))
 }
 
+// nextDrain is nil while the drain rests.
+func (r *run) nextDrain() *pb.Checkpoint {
+	if r.now < r.restsUntil && len(r.cat.Policy().Owed(r.whole)) == 0 {
+		return nil
+	}
+	return r.cat.Policy().NextDrain(r.whole)
+}
+
+func (r *run) wakesAt() float64 {
+	if r.restsUntil <= r.now {
+		return never
+	}
+	return r.restsUntil
+}
+
 func (r *run) startDrain(k *pb.Checkpoint) {
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Drain{Drain: r.cat.Policy().DrainOf(k, r.whole)}})
 	if r.drainedAt = never; k != nil {
-		r.drainedAt = r.now + r.durableAfter()
+		r.drainedAt, r.drainDebt = r.now+r.durableAfter(), min(r.drainDebt, r.drainShare*r.Interval.Seconds())+r.drainShare*r.drainTime()
 	}
 }
 
@@ -216,5 +241,6 @@ func (r *run) finishDrain() {
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Stored{}})
 	r.durableTime = max(r.durableTime, r.known[r.cat.Drain.Id].taken) // an owed checkpoint drains out of order
 	r.durable++
+	r.restsUntil = r.durableTime + min(r.drainPeriod(), r.durableTime-r.began) // as the leader's, which begins short
 	r.tend()
 }

@@ -50,6 +50,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	say("Failures", "%.0f, of which %.1f take many racks or all, and %.1f also cost the newest saved checkpoint", r.Failures, r.Outages, r.Fallbacks)
 	say("Copies", "%s", describeSpreadings(r.Spreadings))
 	say("Each launch", "%v to start the ranks, and %v of the model's set-up", seconds(r.RelaunchS), seconds(r.SetUpS))
+	if r.DrainPeriodS > r.DrainS {
+		say("The drain rests", "it starts every %v, and sooner after a launch or a failure; see --durable-within", seconds(r.DrainPeriodS))
+	}
 	say("Durable lag", "%v on average, %v at most", seconds(r.DurableLagMeanS), seconds(r.DurableLagMaxS))
 	say("Each node", "%v of agent memory, %v of disk, %v written a day", units.Size(r.MemoryBytes), units.Size(r.DiskBytes), units.Size(r.DiskBytesPerDay))
 	say("With files", "%v more memory, in /dev/shm, unless KEDGE_STAGING is on a disk", units.Size(r.StagingBytes))

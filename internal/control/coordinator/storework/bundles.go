@@ -90,6 +90,7 @@ func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task)
 			w.drainMoved, w.drainWrote, w.drainError, w.writers[t.Bundle().Id] = w.term.Now(), w.term.Now(), "", n
 			w.failedWrite, *fleet.Notes[refusal](n) = failedWrite{}, refusal{}
 			w.streams.Finished(t, w.term.Now())
+			w.heldUp, w.streamed = w.heldUp+time.Duration(report.SlowdownUs)*time.Microsecond, w.streamed+w.term.Since(t.Started())
 			for _, rival := range w.tasks.All() {
 				if rival.Kind == pb.Task_DRAIN && rival.Checkpoint == k && rival.Position == position {
 					w.tasks.End(rival, nil)

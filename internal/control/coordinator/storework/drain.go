@@ -63,6 +63,7 @@ type Work struct {
 
 	flawState
 	earlyState
+	restState
 }
 
 // New returns the Work of a new leader.
@@ -73,6 +74,7 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi 
 	}
 	w.looks, w.writers = map[uint64]*look{}, map[uint64]*fleet.Node{}
 	w.drainMoved = w.term.Now() // a drain in hand may have moved until the last leader's end
+	w.term.Watch(w.wakeAtTrouble)
 	w.term.ForEachRun(func() { w.overtaken = 0 })
 	return w
 }
@@ -93,7 +95,7 @@ func (w *Work) LastDrain() time.Duration { return w.lastDrain }
 
 // StepDrain keeps the store busy with the checkpoint that matters most.
 func (w *Work) StepDrain(wishes []Wish, sweepsBehind bool) {
-	w.wishes = wishes
+	w.wishes, w.resting = wishes, false
 	if !w.cat.Recalled || !w.cat.JobStored() {
 		return
 	}
@@ -122,6 +124,9 @@ func (w *Work) StepDrain(wishes []Wish, sweepsBehind bool) {
 		}
 		// Small checkpoints drain faster than they are deleted, and would fill the store. But a deadline allows for no wait.
 		if k == nil || sweepsBehind && !w.hurried(urgent) {
+			return
+		}
+		if w.resting = urgent == nil && w.mayRest(k); w.resting {
 			return
 		}
 		w.setDrain(k, urgent != nil)
@@ -273,7 +278,7 @@ func (w *Work) setDrain(k *pb.Checkpoint, final bool) {
 			}
 		}
 		if k != nil {
-			drain.StartedUnixMs = w.term.Now().UnixMilli()
+			drain.StartedUnixMs, w.restState = w.term.Now().UnixMilli(), restState{}
 		}
 		w.drainMoved, w.drainWrote = w.term.Now(), time.Time{}
 		w.stalls.begin(w.term.Now())

@@ -48,6 +48,7 @@ func (w *Work) FinishManifest(job *storejob.WriteManifest, err error) {
 			w.headStart = slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return w.writers[b.Id] == nil })
 			w.stoodStill, w.lastStall = 0, w.stalls.end(w.term.Now())
 			w.setDrain(nil, false)
+			w.planRest(k)
 		}
 	}
 }

@@ -20,6 +20,9 @@ func (w *Work) lastTookMs() (took, stall int64) {
 func (w *Work) DrainStatus() *pb.DrainStatus {
 	s := &pb.DrainStatus{Slots: uint32(w.tasks.SlotsInAll()), SlotsBusy: uint32(w.tasks.Busy())}
 	s.LastTookMs, s.LastStallMs = w.lastTookMs()
+	if w.resting {
+		s.RestsMs = max(1, w.restLeft().Milliseconds())
+	}
 	k := w.cat.Find(w.cat.Drain.Id)
 	if k == nil {
 		return s
