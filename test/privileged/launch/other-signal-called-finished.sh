@@ -14,7 +14,7 @@ export SLURM_MPI_TYPE=none
 submit --nodes=2 --wrap 'kedge run -- srun ./polite 3 9; echo "status $?"'
 await job_said 'saved step 3'
 scancel --signal="$(control && echo USR1 || echo URG)" "$J" || no_setup "scancel"
-await job_said warned
+await awk '$0 == "warned" { ranks++ } END { exit ranks < 2 }' job.out # a rank that saw "go" before its signal would go on alone
 touch go
 await job_said '^status'
 show_job

@@ -16,7 +16,7 @@ await job_said 'saved step 3'
 target=$(squeue -h --steps -j "$J" -o '%i %j' | awk '$2 !~ /^(kedge-|batch|extern)/ { print $1 }')
 control && target=$J
 scancel --signal=USR1 "$target" || no_setup "scancel"
-await job_said warned
+await awk '$0 == "warned" { ranks++ } END { exit ranks < 2 }' job.out # a rank that saw "go" before its signal would go on alone
 touch go
 await job_said '^status'
 show_job
