@@ -3,7 +3,7 @@
 # list of hosts; so can any other way of running a command everywhere.
 #
 #   host.sh store ...      be server INDEX of the store's SERVERS; the rest goes to `kedge store serve`
-#   host.sh agents ...     start this host's agents, other than those that run, and record their memory
+#   host.sh agents ...     start this host's agents, other than those that run, and record their memory, the cores, LINK and the disks
 #   host.sh ranks RUN ...  replace the ranks by one recording rank on each agent, coupled if BARRIER lists all
 #   host.sh watch          record the job's events, its checkpoints and the store's counters (needs jq)
 #   host.sh hand-over RUN  once RUN has ended, give the job to the agents that wait with --take-over
@@ -112,6 +112,21 @@ sample() {
       node, now, kB["RssShmem:"] * 1024, kB["RssAnon:"] * 1024 }' "/proc/$pid/status" >>"$LOGS/samples.jsonl" || true
 }
 
+# gauge records what the cores, the links and the disks have done so far, and the ticks of the agents and the ranks.
+gauge() {
+  local pids
+  pids=$(awk '{ print "/proc/" $1 "/stat" }' "$LOGS"/pids/{agent,rank}-* /dev/null 2>/dev/null) || true
+  # shellcheck disable=SC2086 # these paths have no spaces
+  { cat /proc/stat /proc/net/{dev,snmp} /proc/diskstats $pids 2>/dev/null || true; } | awk -v now="$(now)" -v link="${LINK:-eth0}:" -v cores="$(nproc)" '
+    $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; stolen = $9 }
+    $1 == link { got = $2; sent = $10 }
+    $3 ~ /^([sv]d[a-z]|nvme[0-9]+n1)$/ { written += $10 * 512; disk_ms += $13 }
+    $1 == "Tcp:" { segments = $12; resent = $13 }
+    $2 == "(kedge)" { own += $14 + $15 }
+    END { printf "{\"us\":%s,\"cores\":%s,\"busy\":%.0f,\"own\":%.0f,\"stolen\":%.0f,\"sent\":%.0f,\"got\":%.0f,\"written\":%.0f,\"disk_ms\":%.0f,\"segments\":%.0f,\"resent\":%.0f}\n",
+      now, cores, busy, own, stolen, sent, got, written, disk_ms, segments, resent }' >>"$LOGS/gauges.json"
+}
+
 # survey records the store's counters and the list of checkpoints. Either may be away during a fault.
 survey() {
   local call
@@ -151,10 +166,14 @@ slow() {
 }
 
 case ${1:-} in
-store) start store "$KEDGE" store serve --dir "$WORK/store" --listen "${LISTEN:-$ADDRESS}:$PORT" --servers "$SERVERS" --index "$INDEX" "${@:2}" ;;
+store)
+  start store "$KEDGE" store serve --dir "$WORK/store" --listen "${LISTEN:-$ADDRESS}:$PORT" --servers "$SERVERS" --index "$INDEX" "${@:2}"
+  running gauge || start gauge every 0.5 gauge
+  ;;
 agents)
   each_node agent "${@:2}"
   running "sampler-$FIRST" || start "sampler-$FIRST" every 10 each_node sample
+  running gauge || start gauge every 0.5 gauge
   for harm in kill wipe; do
     if [ -e "$LOGS/since-$harm" ]; then
       each_node fault "$harm" "$(<"$LOGS/since-$harm")"

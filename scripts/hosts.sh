@@ -48,7 +48,7 @@ for i in "${!hosts[@]}"; do
     printf 'export ADDRESS=%q RACK=%q FIRST=%q PER_HOST=%q NODES=%q\n' "${hosts[i]}" "${racks[i]}" "${firsts[i]}" "${counts[i]}" "$nodes"
     printf 'BARRIER=%q INDEX=%q\n' "${barrier#,}" "${indexes[i]}"
     if [ -e "${KEDGE_KEY_FILE:-}" ]; then printf 'KEY=%q\n' "$(<"$KEDGE_KEY_FILE")"; fi
-    for setting in KEDGE SERVERS AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY WORK LOGS LISTEN PORT BYTES PACE; do
+    for setting in KEDGE SERVERS AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY WORK LOGS LISTEN LINK PORT BYTES PACE; do
       if [ -n "${!setting:-}" ]; then printf 'export %s=%q\n' "$setting" "${!setting}"; fi
     done
     printf 'set --'

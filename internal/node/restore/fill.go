@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"errors"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
@@ -76,12 +77,14 @@ func (r *Reader) fill(ctx context.Context, s *bundle.Shard, buffer *tier.Buffer,
 		return context.Cause(ctx)
 	}
 	defer r.src.prefetching.Release(1)
+	began := time.Now()
 	err := r.Read(ctx, &Order{
 		Refs: s.Refs(), skipBuffers: !begun, Deliver: verified,
 		Place: func(ref bundle.Ref) []byte { return buffer.Chunk(s.Bytes, ref.Chunk) },
 	})
 	if err == nil {
 		buffer.Complete()
+		r.src.Log.Info("read a shard", "rank", s.Rank, "took_s", time.Since(began).Seconds())
 	}
 	return err
 }

@@ -15,7 +15,7 @@ import (
 	"halyard.example/kedge/internal/node/transfer"
 )
 
-// replication carries out what package steer decides for a draft.
+// replication carries out what package hedging decides for a draft.
 type replication struct {
 	*Draft
 	steering *hedging.Replication
@@ -23,6 +23,7 @@ type replication struct {
 	group    sync.WaitGroup
 	news     sched.Signal // of the pushes, and of the bundles ahead
 	busy     bool         // see hedging.Plan
+	stages   stages
 }
 
 type push struct {
@@ -33,6 +34,7 @@ type push struct {
 // replicate puts the draft at the end of the node's line.
 func (d *Draft) replicate() {
 	rp := &replication{Draft: d, pushes: map[*hedging.Push]*push{}, steering: hedging.New(d.saver.Habits, d.view())}
+	rp.stages.opened = time.Now()
 	d.saver.line = append(d.saver.line, rp)
 	go rp.run(d.own.Sending())
 }
@@ -100,6 +102,7 @@ func (rp *replication) step() (next time.Duration) {
 	}
 	view, place := rp.view(), slices.Index(rp.saver.line, rp)
 	view.Behind = slices.ContainsFunc(rp.saver.line[:place], func(ahead *replication) bool { return ahead.busy })
+	rp.timeStages(view)
 	plan := rp.steering.Step(view)
 	if rp.busy && !plan.Busy {
 		for _, behind := range rp.saver.line[place+1:] {

@@ -68,9 +68,12 @@ func (t *task) start() {
 	t.reader = set.sources.NewReader(&restore.Known{}, &t.read, func() *pb.Source { return t.order.Source })
 	t.reader.Background = order.Kind != pb.Task_STAGE
 	go func() {
+		began := time.Now()
 		err := t.perform(ctx, order)
 		t.reader.Close()
-		if err != nil && ctx.Err() == nil {
+		if err == nil {
+			set.Log.Info("did a task", "kind", order.Kind.String(), "bundle", holdings.Name(order.Source.Bundle.Id), "took_s", time.Since(began).Seconds())
+		} else if ctx.Err() == nil {
 			set.Log.Warn("a task failed", "kind", order.Kind.String(), "bundle", holdings.Name(order.Source.Bundle.Id), "error", err)
 		}
 		set.Lock()
