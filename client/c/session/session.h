@@ -36,6 +36,7 @@ void kdg_set_probed(kedge_t *k, bool probed);
 
 /* status.c */
 void kdg_read_status(kedge_t *k); /* brings the tally up to date */
+struct status_page *kdg_status_page(const kedge_t *k); /* NULL without an agent */
 void kdg_note_void(kedge_t *k);
 
 /* tally.c */

@@ -25,6 +25,8 @@ void kdg_read_status(kedge_t *k) {
   }
 }
 
+struct status_page *kdg_status_page(const kedge_t *k) { return k->session->status_page; }
+
 /* A rank keeps its own count, since the agent may never hear of the skip. */
 static void count_skip(kedge_t *k, const char *why) {
   kdg_read_status(k);

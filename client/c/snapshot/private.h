@@ -40,6 +40,7 @@ struct copier {
   enum mode mode;
   char mode_reason[REASON_BYTES];
   int64_t pause;
+  int64_t patience_left; /* that of the last snapshot to end */
   _Atomic int64_t stall;
   int64_t paging; /* all the time that snapshots have spent on mapping pages after their calls; under the lock */
   _Atomic(const char *) voided; /* why the latest snapshot was, after its call */

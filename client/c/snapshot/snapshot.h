@@ -116,6 +116,9 @@ bool kdg_has_buffer(const kedge_t *k);
 void kdg_void_draft(kedge_t *k, const char *cause, const char *why);
 void kdg_end_pause(kedge_t *k, const struct attempt *a);
 
+/* lend.c */
+void kdg_lend_core(kedge_t *k, const struct attempt *a, struct status_page *page); /* after the pause; page may be NULL */
+
 /* field_snapshot.c */
 void kdg_snapshot_field(kedge_t *k, const struct item *field, const struct strided *memory, uint64_t *sum);
 

@@ -189,7 +189,7 @@ func (l *leader) sendHeartbeats() {
 			cancel()
 		}
 		l.unanswered.Store(0)
-		l.post(func(time.Time) { l.coordinator.Beat() })
+		l.queue(func(time.Time) { l.coordinator.Beat() }, !l.maySkipStep())
 		copyPace = l.medianCopyPace()
 	}
 }

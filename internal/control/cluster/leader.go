@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/creds"
@@ -23,6 +24,9 @@ import (
 // Nodes are streaming in while so many join between two looks.
 const streamingIn = 50
 
+// With more than fewNodes, a beat is shorter if all of the leader's cores share its work.
+const fewNodes = 16
+
 // leader drives a coordinator for one term: it feeds it events, commits its
 // entries, and only then lets its orders, answers and store jobs out.
 type leader struct {
@@ -33,6 +37,7 @@ type leader struct {
 	usual       atomic.Pointer[timing.Pace] // without the leeway
 	heir        atomic.Pointer[pb.Voter]    // to which it is handing over
 	ceded       atomic.Bool                 // the store log has the cession that ends its epoch
+	idleUntil   atomic.Pointer[time.Time]   // see coordinator.Output; nil before the first step
 	serial      atomic.Uint64               // of sessions and requests
 	wake        chan struct{}
 	returning   int // nodes that the last leader had, until the first step
@@ -64,6 +69,12 @@ func newLeader(ctx context.Context, e *era, term *quorum.Term, cat catalog.Catal
 	}
 	l.usual.Store(new(l.coordinator.Pace()))
 	return l
+}
+
+// maySkipStep reports whether a heartbeat's step would hold up the job, and could wait.
+func (l *leader) maySkipStep() bool {
+	until := l.idleUntil.Load()
+	return tick.Hushed() && until != nil && time.Now().Before(*until)
 }
 
 func (l *leader) pace() timing.Pace {
@@ -106,7 +117,12 @@ func (l *leader) run() {
 	l.era.member.tellReplaced(l.ctx, l.coordinator.Stored())
 	var memory thrift
 	defer memory.allow(usualGarbage)
+	widen := l.era.member.Widen
 	for l.ctx.Err() == nil {
+		if widen != nil && max(l.returning, l.coordinator.Size()) > fewNodes {
+			context.AfterFunc(l.ctx, widen())
+			widen = nil
+		}
 		rpc.Rouse()
 		memory.adjust()
 		l.regroup()
@@ -116,6 +132,7 @@ func (l *leader) run() {
 		l.coordinator.Leeway, l.coordinator.Overdue = l.era.member.leeway.get(), l.overdue.Load() > 0
 		out := l.coordinator.Step(start)
 		busy := time.Since(start)
+		l.idleUntil.Store(new(start.Add(out.Idle)))
 		if out.Fenced {
 			log.Warn("a newer epoch has claimed the store", "epoch", l.era.number)
 			l.era.end()

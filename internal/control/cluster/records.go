@@ -149,7 +149,7 @@ func (r *records) want(keep []*pb.Record, forget []uint64) {
 func (r *records) run(ctx context.Context) {
 	var retry <-chan time.Time
 	signal(r.work) // for the disk's ID
-	for chores := tick.After(tick.Chores); ; {
+	for chores := tick.Chore(tick.Chores, tick.RareChores); ; {
 		doubted := false
 		select {
 		case <-ctx.Done():
@@ -159,7 +159,7 @@ func (r *records) run(ctx context.Context) {
 		case <-r.doubted:
 			doubted = true
 		case <-chores:
-			doubted, chores = true, tick.After(tick.Chores)
+			doubted, chores = true, tick.Chore(tick.Chores, tick.RareChores)
 		}
 		slow := make(chan struct{})
 		timer := time.AfterFunc(timing.RecordSync, func() { r.setHealth(errSlow); close(slow) })

@@ -49,6 +49,7 @@ type Output struct {
 	Awaited bool                  // ranks wait for the next events, so step as soon as they come
 	Soon    bool                  // something waits for a time shorter than a heartbeat
 	Calm    bool                  // no rank waits for the leader
+	Idle    time.Duration         // for so long, heartbeats that are all answered need no step
 	News    bool                  // the status has changed in a way that a launcher acts on
 	Heir    *pb.Voter             // hand the leadership over to it
 	Refuge  *pb.Voter             // likewise, but at once, since this leader is sick
@@ -151,6 +152,9 @@ func (c *Coordinator) Step(now time.Time) Output {
 	out.Soon, out.News, out.Heir = out.Awaited || c.restless(), c.news(), c.heir()
 	out.Refuge = c.refuge()
 	out.Calm = !out.Soon && len(c.attempts.Open()) == 0 && !c.restores.UnderWay()
+	if out.Calm && c.idle() {
+		out.Idle = c.storeLog.UntilRenewal()
+	}
 	c.fenced, c.beaten = false, false
 	return out
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -24,6 +25,12 @@ func (c *Coordinator) Beat() { c.beaten = true }
 func (c *Coordinator) restless() bool {
 	return !c.cat.Recalled || c.restores.Choosing() || c.cat.Unwitnessed || c.roles.Misplaced() || c.runs.Newcomers() || c.desk.AnyRequest() ||
 		min(c.term.Since(c.term.Started()), c.term.Since(c.fleet.LastLoss())) < c.fleet.ReconnectTime()+timing.Glance
+}
+
+// idle reports whether nothing is under way, and no node is away or sick, so that only slow chores go by the clock.
+func (c *Coordinator) idle() bool {
+	working := len(c.tasks.All()) > 0 || c.cat.Drain.Id != 0 || c.cat.HasDonors()
+	return !working && !c.fleet.AnyAbsent() && !slices.ContainsFunc(c.fleet.Live(), func(n *fleet.Node) bool { return c.fleet.Sick(n) || c.tasks.IsGranted(n) })
 }
 
 func (c *Coordinator) news() bool {

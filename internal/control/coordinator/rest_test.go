@@ -47,3 +47,26 @@ func TestTheLeaderLeavesItsRanksBetweenCheckpoints(t *testing.T) {
 	require.Len(t, s.c.reporter.List(), 1)
 	require.Same(t, voters[1], s.heir)
 }
+
+func TestALeaderMayGoWithoutStepsOnlyUntilTheLeaseIsDue(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	run := s.launch("run1")
+	s.pass(time.Minute)
+	longestIdle := func() (longest time.Duration) {
+		for range 10 {
+			s.c.storeLog.RenewNow()
+			s.pass(time.Second)
+			s.now = s.now.Add(-time.Second) // to the moment of that renewal
+			longest = max(longest, s.c.Step(s.now).Idle)
+			s.now = s.now.Add(time.Second)
+		}
+		return longest
+	}
+	require.Equal(t, 4500*time.Millisecond, longestIdle())
+	s.c.Overdue = true
+	require.Equal(t, 500*time.Millisecond, longestIdle(), "which is less than a heartbeat")
+	s.c.Overdue = false
+	s.saveOne(run)
+	require.Zero(t, longestIdle(), "beside a drain")
+}

@@ -36,7 +36,12 @@ func Keep(ctx context.Context, s store.Store, own *pb.Ledger, config *tls.Config
 		return
 	}
 	var refreshed time.Time
-	for sleep(ctx, tick.Until(keepInterval)) == nil {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.After(keepInterval):
+		}
 		// A store that is away is reported by others, and asked again next time.
 		switch stored, err := s.Get(ctx, key); {
 		case errors.Is(err, fs.ErrNotExist):

@@ -50,7 +50,7 @@ func (set *Set) markFiles() {
 		}
 		select {
 		case <-news:
-		case <-tick.After(tick.Chores):
+		case <-tick.Chore(tick.Chores, tick.RareChores):
 		case <-set.Life.Done():
 		}
 	}

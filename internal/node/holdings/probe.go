@@ -22,7 +22,7 @@ func (set *Set) probeFiles() {
 	var failed []*Holding
 	for {
 		select {
-		case <-tick.After(tick.Chores):
+		case <-tick.Chore(tick.Chores, tick.RareChores):
 		case <-set.Life.Done():
 			return
 		}

@@ -29,7 +29,7 @@ func (set *Set) scrubFiles(found []*Holding) {
 	s := &scrubber{set: set, line: found, inherited: true}
 	for {
 		select {
-		case <-tick.After(tick.Chores):
+		case <-tick.Chore(tick.Chores, scratchPeriod):
 			s.round()
 		case <-set.Life.Done():
 			return

@@ -13,7 +13,7 @@ func (set *Set) tendDisk() {
 	var ordered, failing bool
 	for set.Life.Err() == nil {
 		select {
-		case <-tick.After(tick.Chores):
+		case <-tick.Chore(tick.Chores, tick.RareChores):
 		case <-set.Life.Done():
 		}
 		err := set.Disk.Tend()

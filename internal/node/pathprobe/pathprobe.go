@@ -26,6 +26,9 @@ import (
 // With burst datagrams a beat, a path that loses 5% has a loss in nearly every other beat, and one that loses 0.5% in one of 17.
 const burst = 12
 
+// A hushed node sends only a few, until it or the peer has missed one. A path that loses 5% then shows that after 5 beats, on average.
+const few = 2
+
 // lateAfter is more than a busy node's scheduler keeps a thread waiting.
 const lateAfter = 250 * time.Millisecond
 
@@ -37,6 +40,7 @@ type Sounder struct {
 
 	name     string
 	secret   []byte
+	hushed   bool // at this beat
 	socket   *socket
 	followed []*pb.Peer
 	peers    []*peer
@@ -83,6 +87,7 @@ func (s *Sounder) Run(ctx context.Context, name string, data net.Addr, secret []
 			return nil
 		case <-tick.After(time.Second):
 		}
+		s.hushed = tick.Hushed()
 		before, late := s.LateBeats(), s.late.Load()<<1
 		if time.Since(due) > lateAfter {
 			late |= 1
@@ -108,8 +113,17 @@ func (s *Sounder) beat() bool {
 	var paths []*pb.Path
 	for _, p := range s.peers {
 		p.tally.endBeat(overflowed)
+	}
+	worried := slices.ContainsFunc(s.peers, func(p *peer) bool { return p.tally.losses != 0 || p.tally.silent >= quietBeats })
+	for _, p := range s.peers {
+		count := burst
+		if p.next.worried = 0; worried {
+			p.next.worried = 1
+		} else if s.hushed && !p.tally.worried {
+			count = few
+		}
 		if to := p.resolve(); to != nil {
-			p.next.serial += s.socket.send(*to, p.next)
+			p.next.serial += s.socket.send(*to, p.next, count)
 			p.call.step(*to, p.tally.silent)
 			if p.tally.met {
 				p.handshakes.end()

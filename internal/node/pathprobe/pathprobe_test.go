@@ -112,3 +112,27 @@ func TestAnotherJobsDatagramsDoNotCount(t *testing.T) {
 	}
 	require.True(t, b.Paths()[0].Quiet)
 }
+
+func TestHushedNodesSoundFullyOnceEitherHasMissedADatagram(t *testing.T) {
+	a, b := pair(t)
+	a.hushed, b.hushed = true, true
+	sentBy := func(s, to *Sounder) uint64 {
+		before := s.peers[0].next.serial
+		s.beat()
+		tally := &to.peers[0].tally
+		require.Eventually(t, func() bool {
+			to.socket.drain(tally.hear)
+			return tally.highest == s.peers[0].next.serial-1
+		}, 2*time.Minute, time.Millisecond)
+		return s.peers[0].next.serial - before
+	}
+	round := func() [2]uint64 { return [2]uint64{sentBy(a, b), sentBy(b, a)} }
+	require.Equal(t, [2]uint64{few, few}, round())
+	a.peers[0].next.serial++
+	require.Equal(t, [2]uint64{few, burst}, round())
+	require.Equal(t, [2]uint64{burst, burst}, round())
+	for range 8 {
+		round()
+	}
+	require.Equal(t, [2]uint64{few, few}, round())
+}

@@ -63,8 +63,8 @@ func open(ctx context.Context, address string) (*socket, error) {
 
 func (s *socket) close() { unix.Close(s.fd) }
 
-// send returns how many of a burst the kernel has taken.
-func (s *socket) send(to netip.AddrPort, first datagram) uint64 {
+// send returns how many the kernel has taken.
+func (s *socket) send(to netip.AddrPort, first datagram, count int) uint64 {
 	port := bits.ReverseBytes16(to.Port())
 	s.to6 = unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: port, Addr: to.Addr().As16()}
 	name, size := unsafe.Pointer(&s.to6), uint32(unix.SizeofSockaddrInet6)
@@ -72,11 +72,11 @@ func (s *socket) send(to netip.AddrPort, first datagram) uint64 {
 		s.to4 = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: port, Addr: ip.As4()}
 		name, size = unsafe.Pointer(&s.to4), unix.SizeofSockaddrInet4
 	}
-	for i := range burst {
+	for i := range count {
 		s.datagrams[i] = first
 		first.serial++
 	}
-	return uint64(s.move(unix.SYS_SENDMMSG, burst, (*byte)(name), size))
+	return uint64(s.move(unix.SYS_SENDMMSG, count, (*byte)(name), size))
 }
 
 // drain passes on what has come, and reports whether the kernel has lacked room for any since the last time.

@@ -7,9 +7,10 @@ const quietBeats = 2
 
 // datagram is sent as it lies in memory.
 type datagram struct {
-	token  uint64
-	spell  uint64 // random; the serials start again with each
-	serial uint64
+	token   uint64
+	spell   uint64 // random; the serials start again with each
+	serial  uint64
+	worried uint64 // 1 if its sender has lately missed some, on any path
 }
 
 // tally counts the gaps in one peer's datagrams.
@@ -19,10 +20,11 @@ type tally struct {
 	losses         uint8 // a bit for each recent beat
 	silent         int   // beats in a row that brought none
 	met            bool  // one has ever come
+	worried        bool  // as the last one said
 }
 
 func (t *tally) hear(d datagram) {
-	t.heard, t.met = t.heard+1, true
+	t.heard, t.met, t.worried = t.heard+1, true, d.worried != 0
 	switch {
 	case d.spell != t.spell:
 		t.spell, t.highest = d.spell, d.serial

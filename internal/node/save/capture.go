@@ -41,6 +41,8 @@ func (c *capture) Ready(chunk int) {
 		defer pin.Release()
 		if !c.draft.own.GivenUp() {
 			c.take(uint32(chunk))
+		} else {
+			c.draft.loans.settle(c)
 		}
 	})
 }
@@ -58,6 +60,7 @@ func (c *capture) take(chunk uint32) {
 	d.mu.Unlock()
 	d.grown.Fire()
 	if c.unhashed.Add(-1) == 0 {
+		d.loans.settle(c)
 		d.saver.Lock()
 		defer d.saver.Unlock()
 		d.attempt.Review()
@@ -96,6 +99,7 @@ func (c *capture) Complete(pause, stall time.Duration) {
 // Void implements snapshot.Capture.
 func (c *capture) Void(why *snapshot.Skipped) {
 	c.resumed()
+	c.draft.loans.settle(c)
 	saver := c.draft.saver
 	saver.Lock()
 	defer saver.Unlock()

@@ -36,6 +36,7 @@ type Draft struct {
 	slowdown     time.Duration // since the last draft
 
 	admitted atomic.Int64 // the captures' bytes
+	loans    loans
 
 	mu          sync.Mutex
 	ready       []readyChunk  // in the order in which pushes send them

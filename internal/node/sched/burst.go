@@ -74,12 +74,15 @@ func (s *Scheduler) Start(numaNode int, bytes int, work func()) {
 
 func (s *Scheduler) work(numaNode int) {
 	b := &s.burst
-	s.AwaitPauses(context.Background())
 	w := s.Bursts.Join(numaNode)
 	defer w.Leave()
 	for {
-		s.AwaitPauses(context.Background())
-		w.Follow()
+		// Shards are uneven, so some cores are free long before the last rank has made its copy.
+		if w.Follow() {
+			s.pausesOn(w.core.id).Wait(context.Background())
+		} else {
+			s.AwaitPauses(context.Background())
+		}
 		b.mu.Lock()
 		if b.queue.Len() == 0 {
 			if b.workers--; b.workers == 0 {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/affinity"
 )
@@ -38,6 +39,8 @@ type Seat struct {
 	demand   float64 // the cores that it keeps busy
 	surveyed time.Time
 	used     time.Duration // of processor time, by then
+	wanted   float64       // demand, with its waits for a core; at most 1
+	waited   time.Duration // for a core, by then
 	looks    int
 }
 
@@ -91,9 +94,12 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	s.home = all.Mask()
+	defer tick.Hush(false)
+	defer s.threads.hush(false)
 	machine, threads := affinity.Machine(), 0
 	for current := (place{home: all}); ctx.Err() == nil; {
 		ranks, demand, waiting := s.survey()
+		unsure := s.anyNewSeat()
 		next := choosePlace(machine, all, ranks, demand)
 		if !waiting || next.seating == pb.Seating_RANKS_CORES {
 			s.usual.Store(&next)
@@ -109,7 +115,15 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 			}
 			current = next
 		}
+		hushed := current.seating == pb.Seating_RANKS_CORES && s.spinning.Load() && !waiting
+		s.threads.hush(hushed)
+		tick.Hush(hushed)
+		var again <-chan time.Time
+		if unsure {
+			again = tick.After(time.Second)
+		}
 		select {
+		case <-again:
 		case <-s.changed:
 		case <-ctx.Done():
 		}
@@ -176,11 +190,25 @@ func (s *Scheduler) survey() (ranks []affinity.Cores, demand float64, waiting bo
 	computing := maps.Clone(s.computing)
 	s.mu.Unlock()
 	bindings := map[int]affinity.Cores{} // by process, since one may have many ranks
+	var wanted float64
 	for seat := range computing {
 		seat.survey(bindings)
-		ranks, demand = append(ranks, seat.allowed), demand+seat.demand
+		ranks, demand, wanted = append(ranks, seat.allowed), demand+seat.demand, wanted+seat.wanted
 	}
+	s.spinning.Store(wanted >= spinningShare*float64(len(ranks)))
 	return ranks, demand, waiting
+}
+
+// anyNewSeat reports whether some rank's demand has been measured less than twice.
+func (s *Scheduler) anyNewSeat() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for seat := range s.computing {
+		if seat.looks < 3 {
+			return true
+		}
+	}
+	return false
 }
 
 // survey looks often at first, while the rank may still be starting and binding its threads.
@@ -194,10 +222,15 @@ func (seat *Seat) survey(bindings map[int]affinity.Cores) {
 	}
 	seat.allowed = bindings[seat.pid]
 	used := processTime(seat.pid)
+	var waited time.Duration
+	for _, thread := range timeRunnable(seat.pid) {
+		waited += thread
+	}
 	if seat.looks > 0 {
 		seat.demand = max(0, (used-seat.used).Seconds()/span.Seconds())
+		seat.wanted = min(1, seat.demand+max(0, (waited-seat.waited).Seconds()/span.Seconds()))
 	}
-	seat.surveyed, seat.used = time.Now(), used
+	seat.surveyed, seat.used, seat.waited = time.Now(), used, waited
 	seat.looks++
 }
 

@@ -11,6 +11,9 @@ import (
 // A node is full once its ranks keep this share of its cores busy.
 const fullShare = 0.9
 
+// Ranks that each keep this share of a core busy leave the agent no gaps to work in.
+const spinningShare = 0.75
+
 // place is where an agent works.
 type place struct {
 	seating pb.Seating

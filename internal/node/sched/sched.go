@@ -10,6 +10,7 @@ package sched
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/sizing"
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/node/affinity"
 )
 
@@ -40,15 +42,17 @@ type Scheduler struct {
 	// Spare is that of sizing.Job. The node's pool keeps it up to date.
 	Spare atomic.Int64
 
-	pauses  Gate
-	meter   meter
-	threads threads
-	burst   burst
-	changed chan struct{}
+	pauses     Gate
+	corePauses sync.Map // of *Gate, by core
+	meter      meter
+	threads    threads
+	burst      burst
+	changed    chan struct{}
 
 	spread    atomic.Pointer[[]core] // of paced work; set while the node is full
 	bursting  atomic.Pointer[[]core] // set while bursts share the ranks' cores
 	usual     atomic.Pointer[place]  // which outlasts the ranks' waits
+	spinning  atomic.Bool            // the ranks keep their cores busy, even as they wait for each other
 	homeCores atomic.Int64
 	homeSlice atomic.Int64
 
@@ -117,14 +121,32 @@ func (s *Scheduler) Each(count, width int, work func(i int) error) error {
 }
 
 // Called notes the start of a checkpoint call.
-func (s *Scheduler) Called() { s.resurvey() }
+func (s *Scheduler) Called() {
+	s.threads.send(0)
+	s.resurvey()
+	tick.Stir()
+}
+
+// Widen keeps a hushed agent from putting all of its work on one thread, until end.
+func (s *Scheduler) Widen() (end func()) {
+	s.threads.hold(1)
+	return func() { s.threads.hold(-1) }
+}
 
 // Pause says that the rank is paused while it copies so many bytes.
 func (seat *Seat) Pause(bytes int64) (end func()) {
 	if seat.s.bursting.Load() == nil { // work on free cores does not lengthen the pause
 		return func() {}
 	}
-	leave := seat.s.pauses.Hold()
+	ends := []func(){seat.s.pauses.Hold()}
+	for _, id := range affinity.OfThread(seat.pid) {
+		ends = append(ends, seat.s.pausesOn(id).Hold())
+	}
+	leave := func() {
+		for _, end := range ends {
+			end()
+		}
+	}
 	limit := time.AfterFunc(time.Duration(float64(bytes)/slowestCopy*float64(time.Second)), leave)
 	return func() {
 		limit.Stop()
@@ -134,3 +156,17 @@ func (seat *Seat) Pause(bytes int64) (end func()) {
 
 // AwaitPauses returns when the agent's work would lengthen no rank's pause.
 func (s *Scheduler) AwaitPauses(ctx context.Context) { s.pauses.Wait(ctx) }
+
+// pausesOn is held by the ranks that may be copying on a core.
+func (s *Scheduler) pausesOn(core int) *Gate {
+	gate, known := s.corePauses.Load(core)
+	if !known {
+		gate, _ = s.corePauses.LoadOrStore(core, new(Gate))
+	}
+	return gate.(*Gate)
+}
+
+// HindersBurst reports whether the rank would take turns on its core with a burst's worker.
+func (seat *Seat) HindersBurst() bool {
+	return seat.s.spinning.Load() && slices.ContainsFunc(affinity.OfThread(seat.pid), seat.s.usual.Load().burst.Has)
+}

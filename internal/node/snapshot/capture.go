@@ -25,12 +25,13 @@ const headStart = 10 * time.Millisecond
 type capture struct {
 	Capture
 	*table
-	session *session
-	seq     uint64
-	lazy    bool     // the call has returned before the copy
-	folder  *os.File // holds the rank's files, and their flock; may be nil
-	taken   Offer    // the buffer, if the rank did not ask for it
-	decided chan struct{}
+	session  *session
+	seq      uint64
+	lazy     bool     // the call has returned before the copy
+	folder   *os.File // holds the rank's files, and their flock; may be nil
+	taken    Offer    // the buffer, if the rank did not ask for it
+	decided  chan struct{}
+	borrower Borrower // nil unless the rank has been asked to lend its core
 
 	buffer   []byte
 	missing  []atomic.Int32 // for each chunk: how many of its memory and its files are yet to come
@@ -102,8 +103,15 @@ func (c *capture) fill(connected context.Context) *Skipped {
 		if why := c.failure(ctx, phase, gone == nil); why != nil {
 			return why
 		}
+		if c.borrower == nil && phase != phaseComplete && len(pending) == len(c.states) {
+			c.borrow() // the ranks may have been looked at since the call began
+		}
+		lent := c.borrower != nil && phase != phasePending && !slices.ContainsFunc(uncopied, c.isUncopied)
+		if lent {
+			c.borrower.Copied()
+		}
 		// Without a free core, all that the agent does now would lengthen the pause.
-		if phase == phasePending || phase == phaseArmed && !c.lazy && !free {
+		if copying := phase == phaseArmed && !c.lazy && !lent; phase == phasePending || copying && !free {
 			continue
 		}
 		startFiles()
@@ -171,6 +179,8 @@ func (c *capture) firstFileChunk() int {
 }
 
 func (c *capture) isCopied(chunk int) bool { return c.states[chunk].Load() == chunkDone }
+
+func (c *capture) isUncopied(chunk int) bool { return !c.isCopied(chunk) }
 
 // collect counts a chunk's memory, if it is in the buffer.
 func (c *capture) collect(chunk int) bool {

@@ -34,6 +34,7 @@ type fakeHost struct {
 
 	mu       sync.Mutex
 	onBegin  func(ctx context.Context, r Request) error
+	wrap     func(*fakeCapture) Capture
 	onRead   func() error // before a worker's read
 	onProbe  func(ctx context.Context)
 	verdict  error         // of a restore that went well on this rank
@@ -251,6 +252,10 @@ func (r *fakeRank) Begin(ctx context.Context, request Request) (Capture, error) 
 	c.buffer, c.ready = buffer, make([]atomic.Bool, chunksOf(request.Bytes))
 	if !r.quick {
 		c.shard = make([]byte, request.Bytes)
+	}
+	var wrap func(*fakeCapture) Capture
+	if r.locked(func() { wrap = r.wrap }); wrap != nil {
+		return wrap(c), nil
 	}
 	return c, nil
 }

@@ -35,6 +35,8 @@ type (
 		Room_beat   atomic.Uint64
 		Store       atomic.Uint64
 		Advised     atomic.Uint64
+		Borrowing   atomic.Uint32
+		Pad_cgo_0   [4]byte
 	}
 	header struct {
 		Phase      atomic.Uint32

@@ -96,7 +96,7 @@ func (s *server) renew(ctx context.Context, old *socket) *socket {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-tick.After(socketCheck):
+		case <-tick.Chore(socketCheck, tick.RareChores):
 		}
 		if old.isThere() {
 			continue

@@ -3,11 +3,13 @@ package tier
 import (
 	"cmp"
 	"math"
-	"os"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Memory is a limit past which the kernel kills a process, or brings it to a crawl.
@@ -46,7 +48,7 @@ var (
 // only the step. What cannot be read sets no bound.
 func readLimits(root string) []Memory {
 	machine := Memory{math.MaxInt64 / 2, math.MaxInt64 / 2, "this machine"}
-	if info := numbers(path.Join(root, "proc/meminfo")); info["MemTotal:"] > 0 {
+	if info := numbers(path.Join(root, "proc/meminfo"), "MemTotal:", "MemAvailable:"); info["MemTotal:"] > 0 {
 		machine.Limit, machine.Free = info["MemTotal:"]<<10, info["MemAvailable:"]<<10
 	}
 	limits := []Memory{machine}
@@ -78,8 +80,8 @@ func sharedLimits(root string, pid int) map[string]bool {
 
 // groupsOf returns the cgroups that may limit a process's memory, with their ancestors.
 func groupsOf(root, process string) (all []cgroup) {
-	groups, _ := os.ReadFile(path.Join(root, "proc", process, "cgroup"))
-	for line := range strings.Lines(string(groups)) {
+	groups := readKernelFile(path.Join(root, "proc", process, "cgroup"))
+	for line := range strings.Lines(groups) {
 		files := cgroup2
 		group, ok := strings.CutPrefix(strings.TrimSpace(line), "0::")
 		if !ok {
@@ -96,8 +98,8 @@ func groupsOf(root, process string) (all []cgroup) {
 func (f cgroupFiles) limit(dir string) int64 {
 	least := int64(math.MaxInt64)
 	for _, name := range f.limits {
-		text, _ := os.ReadFile(path.Join(dir, name))
-		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+		text := readKernelFile(path.Join(dir, name))
+		if limit, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64); err == nil {
 			least = min(least, limit)
 		}
 	}
@@ -105,21 +107,46 @@ func (f cgroupFiles) limit(dir string) int64 {
 }
 
 func (f cgroupFiles) used(dir string) (n int64) {
-	stat := numbers(path.Join(dir, "memory.stat"))
+	stat := numbers(path.Join(dir, "memory.stat"), f.usage...)
 	for _, name := range f.usage {
 		n += stat[name]
 	}
 	return n
 }
 
-// numbers reads a file whose lines start with a name and a number.
-func numbers(file string) map[string]int64 {
-	text, _ := os.ReadFile(file)
+// numbers reads some lines of a file whose lines start with a name and a number.
+func numbers(file string, names ...string) map[string]int64 {
 	values := map[string]int64{}
-	for line := range strings.Lines(string(text)) {
-		if fields := strings.Fields(line); len(fields) > 1 {
-			values[fields[0]], _ = strconv.ParseInt(fields[1], 10, 64)
+	for line := range strings.Lines(readKernelFile(file)) {
+		if name, rest, _ := strings.Cut(line, " "); slices.Contains(names, name) {
+			number, _, _ := strings.Cut(strings.TrimSpace(rest), " ")
+			values[name], _ = strconv.ParseInt(number, 10, 64)
 		}
 	}
 	return values
+}
+
+// readKernelFile returns what can be read of a file that never waits for a device. A node reads these
+// up to a hundred times a second, and raw calls let Go's monitor thread sleep through that.
+func readKernelFile(name string) string {
+	path, err := unix.BytePtrFromString(name)
+	if err != nil {
+		return ""
+	}
+	here := unix.AT_FDCWD
+	fd, _, errno := unix.RawSyscall(unix.SYS_OPENAT, uintptr(here), uintptr(unsafe.Pointer(path)), unix.O_RDONLY|unix.O_CLOEXEC)
+	if errno != 0 {
+		return ""
+	}
+	defer func() { _, _, _ = unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0) }()
+	var text strings.Builder
+	var piece [4 << 10]byte
+	for {
+		n, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&piece)), uintptr(len(piece)))
+		if errno == 0 && n > 0 {
+			text.Write(piece[:n])
+		} else if errno != unix.EINTR {
+			return text.String()
+		}
+	}
 }

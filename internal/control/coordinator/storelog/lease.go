@@ -29,7 +29,7 @@ func (w *Writer) stepLease() {
 	w.fleet.NoteLease(w.unreached || w.Silence() > 0, w.asked, w.term.Now())
 	addresses, worthy := w.roles.VoterAddresses(), w.deservesLease()
 	switch {
-	case w.renewing || !w.renewalDue():
+	case w.renewing || w.UntilRenewal() > 0:
 	case worthy, !slices.Equal(addresses, w.published), w.term.StoreError() != "":
 		w.beat++
 		lease := &pb.Lease{Term: w.term.Config().Term, Beat: w.beat, Addresses: addresses, Idle: w.fleet.IdleHalf() && !w.drainsPin(), Allocation: w.cat.Stored.Allocation}
@@ -80,15 +80,14 @@ func (w *Writer) drainsPin() bool {
 	})
 }
 
-// renewalDue is false for long while every node that the store lists has its leader, and so does not read the lease.
-func (w *Writer) renewalDue() bool {
-	age := w.term.Since(w.renewed)
-	if age < timing.Renewal {
-		return false
-	}
+// UntilRenewal is long while every node that the store lists has its leader, and so does not read the lease.
+func (w *Writer) UntilRenewal() time.Duration {
+	rest := timing.Renewal
 	heard, listed := w.fleet.Attendance()
-	calm := w.cat.Active && w.term.StoreError() == "" && !w.fleet.Overdue() && heard == listed
-	return !calm || age >= timing.CalmRenewal-timing.Renewal
+	if w.cat.Active && w.term.StoreError() == "" && !w.fleet.Overdue() && heard == listed {
+		rest = timing.CalmRenewal - timing.Renewal
+	}
+	return rest - min(rest, w.term.Since(w.renewed))
 }
 
 func (w *Writer) FinishRenewal(job *storejob.Renew, err error) {
