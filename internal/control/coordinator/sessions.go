@@ -33,6 +33,7 @@ func (c *Coordinator) Report(session uint64, up *pb.Up, now time.Time) {
 func (c *Coordinator) takeReport(n *fleet.Node, up *pb.Up, now time.Time) {
 	last, before, troubled := n.Up(), n.StateBytes(), n.DiskTrouble()
 	c.copies.TakeChanges(n, c.fleet.Hear(n, up, now))
+	c.copies.Caches.Take(n, up.Report.GetCached())
 	if last != nil {
 		c.tasks.CountStoreUse(n, last.Report.GetUsage(), up.Report.GetUsage())
 		if up.Report.GetUsage().GetRefusals() > last.Report.GetUsage().GetRefusals() {
@@ -50,6 +51,7 @@ func (c *Coordinator) Disconnect(session uint64, now time.Time) {
 	c.handover.Leave(session)
 	if n := c.fleet.InSession(session); n != nil {
 		c.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
+		c.copies.Caches.Take(n, nil)
 		c.fleet.Disconnect(n, now)
 		c.tasks.Orphan(n)
 	}

@@ -190,7 +190,7 @@ func (x Task_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Task_Kind.Descriptor instead.
 func (Task_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25, 0}
+	return file_node_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // Hello is what does not change while an agent's process lives.
@@ -561,7 +561,8 @@ type Report struct {
 	LateBeats     uint32                 `protobuf:"varint,141,opt,name=late_beats,json=lateBeats,proto3" json:"late_beats,omitempty"` // of the last eight, those for which the process woke late
 	Retired       *Retired               `protobuf:"bytes,160,opt,name=retired,proto3" json:"retired,omitempty"`
 	Endings       *Endings               `protobuf:"bytes,170,opt,name=endings,proto3" json:"endings,omitempty"`
-	Exam          *Exam                  `protobuf:"bytes,300,opt,name=exam,proto3" json:"exam,omitempty"` // the last
+	Exam          *Exam                  `protobuf:"bytes,300,opt,name=exam,proto3" json:"exam,omitempty"`              // the last
+	Cached        []uint64               `protobuf:"fixed64,210,rep,packed,name=cached,proto3" json:"cached,omitempty"` // bundles that it has dropped and can still read; they count as no copies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +698,13 @@ func (x *Report) GetEndings() *Endings {
 func (x *Report) GetExam() *Exam {
 	if x != nil {
 		return x.Exam
+	}
+	return nil
+}
+
+func (x *Report) GetCached() []uint64 {
+	if x != nil {
+		return x.Cached
 	}
 	return nil
 }
@@ -2068,13 +2076,14 @@ type Orders struct {
 	Unproven   []uint64 `protobuf:"fixed64,33,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`      // those of dispensable that give way to growing ranks only once the store's files have been checked
 	Bequeathed []uint64 `protobuf:"fixed64,141,rep,packed,name=bequeathed,proto3" json:"bequeathed,omitempty"` // those of dispensable whose last copy this node should keep in another's place
 	// Those of drop that the leader knew to be inherited. Any other that is has become so since, and stays, for another node may now count on it.
-	Disinherited  []uint64 `protobuf:"fixed64,220,rep,packed,name=disinherited,proto3" json:"disinherited,omitempty"`
-	StoreFails    bool     `protobuf:"varint,221,opt,name=store_fails,json=storeFails,proto3" json:"store_fails,omitempty"`          // for a diskless spare: any dispensable holding may then have to stay beside that restore
-	Lossy         bool     `protobuf:"varint,142,opt,name=lossy,proto3" json:"lossy,omitempty"`                                      // some node or domain is sick for losing packets
-	LargestBundle int64    `protobuf:"varint,150,opt,name=largest_bundle,json=largestBundle,proto3" json:"largest_bundle,omitempty"` // for a diskless spare, which keeps room to restore it
-	RoomComes     bool     `protobuf:"varint,34,opt,name=room_comes,json=roomComes,proto3" json:"room_comes,omitempty"`              // copies in memory wait only for a look at the store, so a diskless node needs no new buffers
-	PastDisk      bool     `protobuf:"varint,32,opt,name=past_disk,json=pastDisk,proto3" json:"past_disk,omitempty"`                 // a new bundle for which the disk has no room goes to the store from its buffers
-	Sounded       []*Peer  `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`                                   // with which to exchange soundings; only names, and addresses where the leader knows them
+	Disinherited  []uint64    `protobuf:"fixed64,220,rep,packed,name=disinherited,proto3" json:"disinherited,omitempty"`
+	StoreFails    bool        `protobuf:"varint,221,opt,name=store_fails,json=storeFails,proto3" json:"store_fails,omitempty"`          // for a diskless spare: any dispensable holding may then have to stay beside that restore
+	Lossy         bool        `protobuf:"varint,142,opt,name=lossy,proto3" json:"lossy,omitempty"`                                      // some node or domain is sick for losing packets
+	LargestBundle int64       `protobuf:"varint,150,opt,name=largest_bundle,json=largestBundle,proto3" json:"largest_bundle,omitempty"` // for a diskless spare, which keeps room to restore it
+	RoomComes     bool        `protobuf:"varint,34,opt,name=room_comes,json=roomComes,proto3" json:"room_comes,omitempty"`              // copies in memory wait only for a look at the store, so a diskless node needs no new buffers
+	PastDisk      bool        `protobuf:"varint,32,opt,name=past_disk,json=pastDisk,proto3" json:"past_disk,omitempty"`                 // a new bundle for which the disk has no room goes to the store from its buffers
+	Cached        *CachedCall `protobuf:"bytes,210,opt,name=cached,proto3" json:"cached,omitempty"`                                     // unset while the leader cannot tell
+	Sounded       []*Peer     `protobuf:"bytes,140,rep,name=sounded,proto3" json:"sounded,omitempty"`                                   // with which to exchange soundings; only names, and addresses where the leader knows them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2305,11 +2314,71 @@ func (x *Orders) GetPastDisk() bool {
 	return false
 }
 
+func (x *Orders) GetCached() *CachedCall {
+	if x != nil {
+		return x.Cached
+	}
+	return nil
+}
+
 func (x *Orders) GetSounded() []*Peer {
 	if x != nil {
 		return x.Sounded
 	}
 	return nil
+}
+
+// CachedCall is the newest durable checkpoint, or is empty. A node may go on reading its bundles after it has dropped them, until it needs their room.
+type CachedCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachedCall) Reset() {
+	*x = CachedCall{}
+	mi := &file_node_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachedCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachedCall) ProtoMessage() {}
+
+func (x *CachedCall) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachedCall.ProtoReflect.Descriptor instead.
+func (*CachedCall) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CachedCall) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *CachedCall) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
 }
 
 type Peer struct {
@@ -2328,7 +2397,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2409,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2422,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Peer) GetName() string {
@@ -2433,7 +2502,7 @@ type RunOrders struct {
 
 func (x *RunOrders) Reset() {
 	*x = RunOrders{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2514,7 @@ func (x *RunOrders) String() string {
 func (*RunOrders) ProtoMessage() {}
 
 func (x *RunOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2527,7 @@ func (x *RunOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunOrders.ProtoReflect.Descriptor instead.
 func (*RunOrders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RunOrders) GetId() string {
@@ -2566,7 +2635,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2647,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2660,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcome) GetSeq() uint64 {
@@ -2656,7 +2725,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2737,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2750,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Choice) GetRound() uint64 {
@@ -2782,7 +2851,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2863,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[23]
+	mi := &file_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2876,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{23}
+	return file_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Route) GetSize() uint32 {
@@ -2851,13 +2920,14 @@ type Source struct {
 	Bundle        *Bundle                `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	Holders       []*Peer                `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`                   // reachable now; may include this node
 	StoreKey      string                 `protobuf:"bytes,3,opt,name=store_key,json=storeKey,proto3" json:"store_key,omitempty"` // empty: not in the store
+	Cachers       []*Peer                `protobuf:"bytes,210,rep,name=cachers,proto3" json:"cachers,omitempty"`                 // worth trying before the store; may include this node
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2939,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[24]
+	mi := &file_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2952,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{24}
+	return file_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Source) GetBundle() *Bundle {
@@ -2906,6 +2976,13 @@ func (x *Source) GetStoreKey() string {
 	return ""
 }
 
+func (x *Source) GetCachers() []*Peer {
+	if x != nil {
+		return x.Cachers
+	}
+	return nil
+}
+
 type Task struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2921,7 +2998,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3010,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[25]
+	mi := &file_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3023,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{25}
+	return file_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Task) GetId() uint64 {
@@ -3015,7 +3092,7 @@ type TaskReport struct {
 
 func (x *TaskReport) Reset() {
 	*x = TaskReport{}
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3104,7 @@ func (x *TaskReport) String() string {
 func (*TaskReport) ProtoMessage() {}
 
 func (x *TaskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[26]
+	mi := &file_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3117,7 @@ func (x *TaskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
 func (*TaskReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{26}
+	return file_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TaskReport) GetId() uint64 {
@@ -3151,7 +3228,7 @@ const file_node_proto_rawDesc = "" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
 	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\x12+\n" +
-	"\x11durable_within_ms\x18\x90\x03 \x01(\x03R\x0fdurableWithinMs\"\xcd\x04\n" +
+	"\x11durable_within_ms\x18\x90\x03 \x01(\x03R\x0fdurableWithinMs\"\xe6\x04\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -3169,7 +3246,8 @@ const file_node_proto_rawDesc = "" +
 	"late_beats\x18\x8d\x01 \x01(\rR\tlateBeats\x12)\n" +
 	"\aretired\x18\xa0\x01 \x01(\v2\x0e.kedge.RetiredR\aretired\x12)\n" +
 	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\x12 \n" +
-	"\x04exam\x18\xac\x02 \x01(\v2\v.kedge.ExamR\x04exam\"3\n" +
+	"\x04exam\x18\xac\x02 \x01(\v2\v.kedge.ExamR\x04exam\x12\x17\n" +
+	"\x06cached\x18\xd2\x01 \x03(\x06R\x06cached\"3\n" +
 	"\aRetired\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\rR\x06closed\"1\n" +
@@ -3307,7 +3385,7 @@ const file_node_proto_rawDesc = "" +
 	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\x89\a\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xb5\a\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12 \n" +
@@ -3344,8 +3422,13 @@ const file_node_proto_rawDesc = "" +
 	"\x0elargest_bundle\x18\x96\x01 \x01(\x03R\rlargestBundle\x12\x1d\n" +
 	"\n" +
 	"room_comes\x18\" \x01(\bR\troomComes\x12\x1b\n" +
-	"\tpast_disk\x18  \x01(\bR\bpastDisk\x12&\n" +
-	"\asounded\x18\x8c\x01 \x03(\v2\v.kedge.PeerR\asoundedJ\x04\b\x0e\x10\x0f\"\xe5\x01\n" +
+	"\tpast_disk\x18  \x01(\bR\bpastDisk\x12*\n" +
+	"\x06cached\x18\xd2\x01 \x01(\v2\x11.kedge.CachedCallR\x06cached\x12&\n" +
+	"\asounded\x18\x8c\x01 \x03(\v2\v.kedge.PeerR\asoundedJ\x04\b\x0e\x10\x0f\"0\n" +
+	"\n" +
+	"CachedCall\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\xe5\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +
@@ -3396,11 +3479,12 @@ const file_node_proto_rawDesc = "" +
 	"\x05atlas\x18\x02 \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\rR\x06serial\x12'\n" +
 	"\asources\x18\x04 \x03(\v2\r.kedge.SourceR\asources\x12\x1a\n" +
-	"\bfetching\x18\x05 \x03(\x06R\bfetching\"s\n" +
+	"\bfetching\x18\x05 \x03(\x06R\bfetching\"\x9b\x01\n" +
 	"\x06Source\x12%\n" +
 	"\x06bundle\x18\x01 \x01(\v2\r.kedge.BundleR\x06bundle\x12%\n" +
 	"\aholders\x18\x02 \x03(\v2\v.kedge.PeerR\aholders\x12\x1b\n" +
-	"\tstore_key\x18\x03 \x01(\tR\bstoreKey\"\xbf\x02\n" +
+	"\tstore_key\x18\x03 \x01(\tR\bstoreKey\x12&\n" +
+	"\acachers\x18\xd2\x01 \x03(\v2\v.kedge.PeerR\acachers\"\xbf\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.kedge.Task.KindR\x04kind\x12%\n" +
@@ -3453,7 +3537,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_node_proto_goTypes = []any{
 	(Seating)(0),          // 0: kedge.Seating
 	(Skip_Shortage)(0),    // 1: kedge.Skip.Shortage
@@ -3477,80 +3561,83 @@ var file_node_proto_goTypes = []any{
 	(*Usage)(nil),         // 19: kedge.Usage
 	(*Workplace)(nil),     // 20: kedge.Workplace
 	(*Orders)(nil),        // 21: kedge.Orders
-	(*Peer)(nil),          // 22: kedge.Peer
-	(*RunOrders)(nil),     // 23: kedge.RunOrders
-	(*Outcome)(nil),       // 24: kedge.Outcome
-	(*Choice)(nil),        // 25: kedge.Choice
-	(*Route)(nil),         // 26: kedge.Route
-	(*Source)(nil),        // 27: kedge.Source
-	(*Task)(nil),          // 28: kedge.Task
-	(*TaskReport)(nil),    // 29: kedge.TaskReport
-	nil,                   // 30: kedge.RoundReport.LoadedEntry
-	(*Path)(nil),          // 31: kedge.Path
-	(*Endings)(nil),       // 32: kedge.Endings
-	(*Exam)(nil),          // 33: kedge.Exam
-	(*Span)(nil),          // 34: kedge.Span
-	(*Bundle)(nil),        // 35: kedge.Bundle
-	(*Atlas)(nil),         // 36: kedge.Atlas
-	(*Wish)(nil),          // 37: kedge.Wish
-	(*Versions)(nil),      // 38: kedge.Versions
+	(*CachedCall)(nil),    // 22: kedge.CachedCall
+	(*Peer)(nil),          // 23: kedge.Peer
+	(*RunOrders)(nil),     // 24: kedge.RunOrders
+	(*Outcome)(nil),       // 25: kedge.Outcome
+	(*Choice)(nil),        // 26: kedge.Choice
+	(*Route)(nil),         // 27: kedge.Route
+	(*Source)(nil),        // 28: kedge.Source
+	(*Task)(nil),          // 29: kedge.Task
+	(*TaskReport)(nil),    // 30: kedge.TaskReport
+	nil,                   // 31: kedge.RoundReport.LoadedEntry
+	(*Path)(nil),          // 32: kedge.Path
+	(*Endings)(nil),       // 33: kedge.Endings
+	(*Exam)(nil),          // 34: kedge.Exam
+	(*Span)(nil),          // 35: kedge.Span
+	(*Bundle)(nil),        // 36: kedge.Bundle
+	(*Atlas)(nil),         // 37: kedge.Atlas
+	(*Wish)(nil),          // 38: kedge.Wish
+	(*Versions)(nil),      // 39: kedge.Versions
 }
 var file_node_proto_depIdxs = []int32{
 	5,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
 	4,  // 1: kedge.Hello.disk_site:type_name -> kedge.DiskSite
 	11, // 2: kedge.Report.runs:type_name -> kedge.RunReport
 	17, // 3: kedge.Report.holdings:type_name -> kedge.Holding
-	29, // 4: kedge.Report.tasks:type_name -> kedge.TaskReport
+	30, // 4: kedge.Report.tasks:type_name -> kedge.TaskReport
 	18, // 5: kedge.Report.damage:type_name -> kedge.Damage
 	19, // 6: kedge.Report.usage:type_name -> kedge.Usage
 	10, // 7: kedge.Report.misfit:type_name -> kedge.Misfit
 	9,  // 8: kedge.Report.last_call:type_name -> kedge.LastCall
 	8,  // 9: kedge.Report.signals:type_name -> kedge.Signals
-	31, // 10: kedge.Report.paths:type_name -> kedge.Path
+	32, // 10: kedge.Report.paths:type_name -> kedge.Path
 	7,  // 11: kedge.Report.retired:type_name -> kedge.Retired
-	32, // 12: kedge.Report.endings:type_name -> kedge.Endings
-	33, // 13: kedge.Report.exam:type_name -> kedge.Exam
-	24, // 14: kedge.LastCall.outcome:type_name -> kedge.Outcome
-	34, // 15: kedge.RunReport.ranks:type_name -> kedge.Span
+	33, // 12: kedge.Report.endings:type_name -> kedge.Endings
+	34, // 13: kedge.Report.exam:type_name -> kedge.Exam
+	25, // 14: kedge.LastCall.outcome:type_name -> kedge.Outcome
+	35, // 15: kedge.RunReport.ranks:type_name -> kedge.Span
 	13, // 16: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
 	15, // 17: kedge.RunReport.rounds:type_name -> kedge.RoundReport
 	12, // 18: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	34, // 19: kedge.RunReport.dead:type_name -> kedge.Span
-	24, // 20: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
+	35, // 19: kedge.RunReport.dead:type_name -> kedge.Span
+	25, // 20: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
 	14, // 21: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	35, // 22: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	36, // 23: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	36, // 22: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	37, // 23: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
 	1,  // 24: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
 	16, // 25: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	37, // 26: kedge.RoundReport.wish:type_name -> kedge.Wish
-	30, // 27: kedge.RoundReport.loaded:type_name -> kedge.RoundReport.LoadedEntry
-	38, // 28: kedge.Holding.versions:type_name -> kedge.Versions
+	38, // 26: kedge.RoundReport.wish:type_name -> kedge.Wish
+	31, // 27: kedge.RoundReport.loaded:type_name -> kedge.RoundReport.LoadedEntry
+	39, // 28: kedge.Holding.versions:type_name -> kedge.Versions
 	20, // 29: kedge.Usage.workplace:type_name -> kedge.Workplace
 	0,  // 30: kedge.Workplace.seating:type_name -> kedge.Seating
-	23, // 31: kedge.Orders.runs:type_name -> kedge.RunOrders
-	22, // 32: kedge.Orders.partners:type_name -> kedge.Peer
-	22, // 33: kedge.Orders.home:type_name -> kedge.Peer
-	28, // 34: kedge.Orders.tasks:type_name -> kedge.Task
-	22, // 35: kedge.Orders.neighbors:type_name -> kedge.Peer
-	22, // 36: kedge.Orders.sounded:type_name -> kedge.Peer
-	4,  // 37: kedge.Peer.disk_site:type_name -> kedge.DiskSite
-	24, // 38: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	25, // 39: kedge.RunOrders.choices:type_name -> kedge.Choice
-	14, // 40: kedge.Outcome.skip:type_name -> kedge.Skip
-	27, // 41: kedge.Choice.sources:type_name -> kedge.Source
-	26, // 42: kedge.Choice.route:type_name -> kedge.Route
-	36, // 43: kedge.Route.atlas:type_name -> kedge.Atlas
-	27, // 44: kedge.Route.sources:type_name -> kedge.Source
-	35, // 45: kedge.Source.bundle:type_name -> kedge.Bundle
-	22, // 46: kedge.Source.holders:type_name -> kedge.Peer
-	2,  // 47: kedge.Task.kind:type_name -> kedge.Task.Kind
-	27, // 48: kedge.Task.source:type_name -> kedge.Source
-	34, // 49: kedge.Task.ranks:type_name -> kedge.Span
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	24, // 31: kedge.Orders.runs:type_name -> kedge.RunOrders
+	23, // 32: kedge.Orders.partners:type_name -> kedge.Peer
+	23, // 33: kedge.Orders.home:type_name -> kedge.Peer
+	29, // 34: kedge.Orders.tasks:type_name -> kedge.Task
+	23, // 35: kedge.Orders.neighbors:type_name -> kedge.Peer
+	22, // 36: kedge.Orders.cached:type_name -> kedge.CachedCall
+	23, // 37: kedge.Orders.sounded:type_name -> kedge.Peer
+	4,  // 38: kedge.Peer.disk_site:type_name -> kedge.DiskSite
+	25, // 39: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	26, // 40: kedge.RunOrders.choices:type_name -> kedge.Choice
+	14, // 41: kedge.Outcome.skip:type_name -> kedge.Skip
+	28, // 42: kedge.Choice.sources:type_name -> kedge.Source
+	27, // 43: kedge.Choice.route:type_name -> kedge.Route
+	37, // 44: kedge.Route.atlas:type_name -> kedge.Atlas
+	28, // 45: kedge.Route.sources:type_name -> kedge.Source
+	36, // 46: kedge.Source.bundle:type_name -> kedge.Bundle
+	23, // 47: kedge.Source.holders:type_name -> kedge.Peer
+	23, // 48: kedge.Source.cachers:type_name -> kedge.Peer
+	2,  // 49: kedge.Task.kind:type_name -> kedge.Task.Kind
+	28, // 50: kedge.Task.source:type_name -> kedge.Source
+	35, // 51: kedge.Task.ranks:type_name -> kedge.Span
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3569,7 +3656,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

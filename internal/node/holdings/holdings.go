@@ -23,6 +23,7 @@ type Holding struct {
 	inTheWay  bool         // see pb.Holding; that lock guards it too
 	inherited bool         // likewise
 	thinned   bool         // likewise
+	toCache   bool         // likewise; it can still be read once it is dropped
 }
 
 func KeyOf(x *bundle.Index, rank uint32) tier.Key { return tier.Key{Bundle: x.ID, Rank: rank} }
@@ -82,24 +83,36 @@ func (set *Set) discard(h *Holding) {
 	if h.Own != nil {
 		h.Own.abort()
 	}
-	if h.Kept != nil {
+	own := set.Cache.isOwn(h.Index)
+	if h.Kept != nil && h.toCache {
+		h.Kept.Cache(h.Index, own)
+	} else if h.Kept != nil {
 		h.Kept.Abort()
 	}
 	if h.File != nil {
+		remove := h.File.Remove
+		if h.toCache {
+			remove = func() error { return set.Cache.takeFile(h.File, own) }
+		}
 		set.removing.Add(1)
-		set.background.Go(func() { set.remove(h.File) })
+		set.background.Go(func() { set.remove(remove) })
 	}
 }
 
-func (set *Set) remove(file *tier.Stored) {
-	if err := file.Remove(); err != nil {
+func (set *Set) remove(file func() error) {
+	if err := file(); err != nil {
 		set.Log.Warn("cannot delete a bundle", "error", err)
 	}
 	set.removing.Add(-1)
+	set.shedIfEmpty()
+}
+
+// shedIfEmpty deletes the reusable files of a node that holds nothing, as after `kedge clean`.
+func (set *Set) shedIfEmpty() {
 	set.Lock()
 	empty := len(set.all) == 0
 	set.Unlock()
-	if empty { // as after `kedge clean`
+	if empty {
 		set.Disk.Shed()
 	}
 }

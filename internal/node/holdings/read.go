@@ -154,6 +154,8 @@ func DiskError(err error) error {
 func (set *Set) Index(id uint64) (*bundle.Index, error) {
 	if h := set.Get(id); h != nil {
 		return h.Index, nil
+	} else if c := set.Cache.Find(id); c != nil {
+		return c.Index, nil
 	}
 	return nil, transfer.ErrMissing
 }
@@ -167,6 +169,12 @@ func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (
 	// The peer gives up by then, and a disk that hangs must not keep the turn.
 	ctx, cancel := set.WhileDiskDelivers(ctx, 0, servePatience, ErrSlowDisk)
 	defer cancel()
+	if c := set.Cache.Find(id); c != nil && c.Index == x && set.Get(id) == nil {
+		if p, release, err = set.sealed(ctx, c.Read, x, ref, raw); err != nil {
+			return p, nil, transfer.ErrMissing // whatever is wrong with a cache is no damage
+		}
+		return p, release, nil
+	}
 	failure := transfer.ErrMissing
 	for _, read := range []Read{set.ReadBuffer(nil), set.ReadHeld} {
 		if p, release, err = set.sealed(ctx, read, x, ref, raw); err == nil {

@@ -34,9 +34,10 @@ func (c Caps) frugal() bool { return !c.Diskless && c.AutoMemory && c.Disk == 0 
 // Set is every copy on a node. It is a transfer.Holder to the node's peers.
 type Set struct {
 	*board.Board
-	Caps Caps
-	Pool *tier.Pool
-	Disk *tier.Disk // nil on a diskless node
+	Caps  Caps
+	Pool  *tier.Pool
+	Cache *Cache
+	Disk  *tier.Disk // nil on a diskless node
 	// Packing reports whether the node's ranks have yet to finish their bundle of a call. It is called with the board's lock held.
 	Packing func(run bundle.Hash, seq uint64) bool
 
@@ -70,6 +71,7 @@ func Open(b *board.Board, caps Caps) (_ *Set, err error) {
 		Board: b, Caps: caps, serving: NewTurns(b.Sched), all: map[uint64]*Holding{}, reading: semaphore.NewWeighted(int64(16 + runtime.NumCPU())),
 		arriving: map[*Intake]int64{}, lodgers: map[*lodger]bool{}, Packing: func(bundle.Hash, uint64) bool { return false },
 	}
+	set.Cache = &Cache{set: set}
 	// Memory that the user has not asked for is for copies, if there is no disk, and not for spare buffers.
 	set.Pool = tier.Limits{Bytes: caps.Memory, Lean: caps.AutoMemory, Life: b.Life}.NewPool(b.Sched, set.Wake.Fire)
 	go set.trimRooms()
@@ -162,6 +164,9 @@ func (set *Set) Report(report *pb.Report) {
 	for _, h := range set.all {
 		report.Holdings = append(report.Holdings, set.list(h))
 	}
+	for _, c := range set.Cache.all() {
+		report.Cached = append(report.Cached, c.Index.ID)
+	}
 }
 
 // list returns the same message for as long as it is true, which a session need not look into.
@@ -179,8 +184,10 @@ func (set *Set) list(h *Holding) *pb.Holding {
 
 // Obey follows the board's orders. The caller holds its lock.
 func (set *Set) Obey() {
+	set.Cache.follow(set.Orders.Cached)
 	for _, id := range set.Orders.Drop {
 		if h := set.all[id]; h != nil && (!h.inherited || slices.Contains(set.Orders.Disinherited, id)) {
+			h.toCache = set.Cache.wants(h.Index) && !set.lent(h)
 			set.Drop(id)
 		}
 	}

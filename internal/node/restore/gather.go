@@ -51,6 +51,7 @@ type origin struct {
 	read   holdings.Read
 	slow   func()          // is called when a read takes long, if it is not nil
 	after  <-chan struct{} // it is not read until this is closed, if it is not nil
+	cache  bool            // it is never blamed
 	served atomic.Int64    // chunks
 	failed atomic.Bool     // it will serve no more in this try
 }
@@ -85,6 +86,9 @@ func (r *Reader) Read(ctx context.Context, o *Order) error {
 		} else if h != nil {
 			pass(hedged(r.held(h, 0, r.src.Patience), holders)...)
 		}
+		if err == nil {
+			err = r.ownCachePass(ctx, o)
+		}
 		pass(holders...)
 		// What one holder lacked, or was slow with, goes to each of the others, the fastest first.
 		slices.SortFunc(holders, func(x, y *origin) int { return cmp.Compare(y.served.Load(), x.served.Load()) })
@@ -92,6 +96,9 @@ func (r *Reader) Read(ctx context.Context, o *Order) error {
 			if len(holders) > 1 {
 				pass(holder)
 			}
+		}
+		if err == nil {
+			err = r.peerCachePass(ctx, t, o)
 		}
 		if err == nil {
 			err = r.storePass(ctx, t, o)
@@ -246,7 +253,7 @@ func (r *Reader) work(ctx context.Context, t *try, o *Order, q *queue, from *ori
 		t.note("node "+from.node, failure)
 		if !errors.Is(failure, bundle.ErrCorrupt) {
 			from.failed.Store(true)
-		} else if !transfer.Answered(failure) { // a holder reports the damage that it finds itself
+		} else if !transfer.Answered(failure) && !from.cache { // a holder reports the damage that it finds itself
 			r.blame(from.node, failure)
 		}
 	}

@@ -34,6 +34,8 @@ type Known struct {
 	layout  *bundle.Layout // of the store's copy
 	loading bool           // a reader is fetching one of them
 	loaded  sched.Signal
+
+	silentCachers sync.Map // by name
 }
 
 // Reader gets a bundle's verified chunks, each from the fastest tier that has
@@ -226,6 +228,9 @@ func (r *Reader) findIndex(ctx context.Context, t *try) *bundle.Index {
 		r.blame(src.Name, err)
 		t.note("node "+src.Name, err)
 	}
+	if c := r.ownCache(); c != nil {
+		return c.Index
+	}
 	// All holders are asked at once, so that a frozen one costs nothing.
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -251,7 +256,9 @@ func (r *Reader) findIndex(ctx context.Context, t *try) *bundle.Index {
 			return x
 		}
 	}
-	if layout := r.loadLayout(ctx, t); layout != nil {
+	if x := r.cachedIndex(ctx, t); x != nil {
+		return x
+	} else if layout := r.loadLayout(ctx, t); layout != nil {
 		return layout.Index
 	}
 	return nil

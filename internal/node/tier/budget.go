@@ -218,8 +218,8 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 	if b.lean && (claimed > 0 && b.calm >= 2*claimed || unused) {
 		p.shedSlabs(p.used()-p.buffered()+leanBytes(claimed), p.isSurplus)
 	}
-	if claimed == 0 && unused {
-		p.shedSegments(0)
+	if claimed == 0 && unused { // the cache is for the restore that may follow
+		p.shedSegments(p.buffered() + p.committed() + p.Cache.bytes())
 	}
 	// A node may stay near its limit for good, so scratch goes only if it is much of what is left.
 	if p.used() > b.optional() && 4*p.ledger.of(forWork) > b.reach-p.used() {

@@ -22,7 +22,7 @@ import (
 )
 
 // A file's name has its bundle's ID and a random part, so a mended copy can lie beside the one it replaces.
-var fileName = regexp.MustCompile(`^([0-9a-f]{16})-[0-9a-f]{8}\.(bundle|part)$`)
+var fileName = regexp.MustCompile(`^([0-9a-f]{16})-[0-9a-f]{8}\.(bundle|part|cached)$`)
 
 // recordsShare is the part of a given cap, as one in so many, that bundles leave to the commit records and other small files.
 const recordsShare = 256
@@ -57,6 +57,7 @@ type Disk struct {
 	stored      int64 // finished files
 	space       space
 	reusables   []reusable
+	cache       []*Stored // not in used either; the first goes first
 	litter      []litter
 	removals    map[*Stored]time.Time // under way, and when each began
 	jam         error                 // from stuck, for Trouble to take up: reserve may hold a file's lock, which comes after the traffic's
@@ -132,7 +133,10 @@ func (d *Disk) Mount(identity string) (*Contents, error) {
 			continue
 		}
 		path := filepath.Join(d.dir, e.Name())
-		if name[2] == "part" {
+		if name[2] == "cached" {
+			d.findCached(path)
+			continue
+		} else if name[2] == "part" {
 			if info, err := e.Info(); err == nil {
 				d.adopt(info.Size())
 				d.keep(path, nil)

@@ -110,6 +110,9 @@ func (f *File) open() (err error) {
 		return err
 	}
 	f.stem = filepath.Join(f.disk.dir, fmt.Sprintf("%016x-%08x", f.id, rand.Uint32()))
+	f.disk.trimming.Lock()
+	f.disk.yield()
+	f.disk.trimming.Unlock()
 	f.mu.Lock()
 	s, ok := f.disk.reuse(f.first, &f.reserved)
 	f.mu.Unlock()
@@ -137,7 +140,7 @@ func (f *File) allocate(end int64) (*vfs.File, error) {
 		end = max(end, f.needed)
 		f.mu.Unlock()
 		f.disk.trim(false)
-		err := unix.Fallocate(int(f.file.Fd()), 0, f.allocated, end-f.allocated)
+		err := f.disk.despiteCache(func() error { return unix.Fallocate(int(f.file.Fd()), 0, f.allocated, end-f.allocated) })
 		if err != nil && !errors.Is(err, unix.EOPNOTSUPP) {
 			return nil, &os.PathError{Op: "allocate", Path: f.file.Name(), Err: err}
 		}

@@ -91,6 +91,7 @@ func (d *Disk) Tend() error {
 		})
 	}
 	d.trimming.Lock()
+	d.yieldToOthers()
 	swept, grew := d.sweep(), d.measure()
 	d.trimming.Unlock()
 	if swept || grew {

@@ -28,6 +28,8 @@ type Kept struct {
 	owed     int64    // the bytes of its chunks that lie there
 	chunks   map[bundle.Ref]keptChunk
 
+	lingering *Lingering // gets its segments once it is freed
+
 	// The pool's lock guards these.
 	promise *Grant
 	state   int64 // the buffers that a restore of it would take
@@ -242,7 +244,7 @@ func (k *Kept) extend(bytes int64) ([]byte, error) {
 		before := p.used()
 		k.promise.resize(k.promise.bytes - more)
 		s.pages.resize(k.end + bytes)
-		p.shedSegments(before)
+		p.shedSegments(max(before, p.Cache.ceiling()))
 	}
 	k.end += bytes
 	return s.data[k.end-bytes : k.end : k.end], nil
@@ -308,10 +310,14 @@ func (k *Kept) free(change func()) {
 	p.mu.Lock()
 	k.promise.Release()
 	delete(p.copies, k)
-	for _, s := range slices.Backward(k.segments) { // so that they are taken in the same order
-		p.addIdle(s)
+	if k.lingering != nil {
+		p.Cache.linger(k.lingering, k.segments)
+	} else {
+		for _, s := range slices.Backward(k.segments) { // so that they are taken in the same order
+			p.addIdle(s)
+		}
 	}
-	k.segments = nil
+	k.segments, k.lingering = nil, nil
 	p.shedSegments(p.limit())
 	p.mu.Unlock()
 	k.mu.Unlock()

@@ -39,6 +39,7 @@ type Claim struct {
 type Pool struct {
 	Rooms  *Rooms
 	Growth Growth
+	Cache  *MemoryCache
 
 	ledger ledger
 	life   context.Context
@@ -81,7 +82,7 @@ func (l Limits) NewPool(s *sched.Scheduler, freed func()) *Pool {
 		capacity: l.Bytes, job: s.Need(0), life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Bursts}, byKey: map[Key]*slab{}, copies: map[*Kept]bool{},
 		sched: s, budget: budget{lean: l.Lean, read: ReadMemory, leftover: math.MaxInt64, changed: make(chan struct{}, 1)},
 	}
-	p.Rooms, p.Growth = &Rooms{ledger: &p.ledger}, Growth{p}
+	p.Rooms, p.Growth, p.Cache = &Rooms{ledger: &p.ledger}, Growth{p}, &MemoryCache{pool: p}
 	p.budget.note(0, ReadMemory())
 	return p
 }
@@ -311,11 +312,11 @@ func (p *Pool) Close() {
 	p.Rooms.shedAll()
 }
 
-// Usage returns the bytes allocated, and the cap.
+// Usage returns the bytes allocated, apart from the cache's, and the cap.
 func (p *Pool) Usage() (used, limit int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.used() + p.aside(), p.capacity
+	return max(p.used()-p.Cache.bytes(), p.buffered()+p.committed()) + p.aside(), p.capacity
 }
 
 // Room returns the cap, or less if that is all that the system's limit leaves.

@@ -62,9 +62,10 @@ func (d *Disk) trim(all bool) {
 	d.trimming.Lock()
 	defer d.trimming.Unlock()
 	d.sweep()
+	d.yield()
 	d.mu.Lock()
 	var doomed []string
-	room := d.limit - d.used
+	room := d.limit - d.used - d.cachedBytes()
 	d.reusables = slices.DeleteFunc(d.reusables, func(s reusable) bool {
 		if all || s.bytes > room {
 			doomed = append(doomed, s.path)

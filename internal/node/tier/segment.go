@@ -63,6 +63,9 @@ func (s *segment) close() {
 
 // takeSegment returns the idle segment that was added last, or a new one for a copy of so much state.
 func (p *Pool) takeSegment(state int64) (*segment, error) {
+	if p.used()+segmentBytes(state) > p.Cache.ceiling() {
+		p.Cache.findIdle()
+	}
 	last := len(p.idle) - 1
 	if last < 0 {
 		p.budget.wake()
@@ -85,7 +88,7 @@ func (p *Pool) shedSegments(limit int64) {
 }
 
 func (p *Pool) shedIdle(bytes int64) {
-	for bytes > 0 && len(p.idle) > 0 {
+	for bytes > 0 && p.Cache.findIdle() {
 		s := p.idle[0]
 		if bytes < s.pages.bytes {
 			s.cut(s.pages.bytes - bytes)

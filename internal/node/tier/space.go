@@ -111,23 +111,27 @@ func (d *Disk) survey() space {
 	return s
 }
 
-// eachDispensable visits the reusable files and the listed bundles of a home, unless an agent is using it. The former have the ID 0.
+// eachDispensable visits the cached files of a home and, unless an agent is using it, the reusable files and the listed bundles. Only those have an ID.
 func eachDispensable(home string, visit func(path string, id uint64, bytes int64)) {
 	lock, err := lockDir(home, unix.LOCK_SH)
-	if err != nil {
-		return
+	unused := err == nil
+	if unused {
+		defer lock.Close()
 	}
-	defer lock.Close()
 	list, _ := os.ReadFile(filepath.Join(home, dispensableName))
 	entries, _ := os.ReadDir(filepath.Join(home, bundlesName))
 	for _, e := range entries {
 		name := fileName.FindStringSubmatch(e.Name())
-		if info, err := e.Info(); err == nil && name != nil && info.Mode().IsRegular() && (name[2] == "part" || bytes.Contains(list, []byte(name[1]))) {
-			var id uint64
-			if name[2] == "bundle" {
-				id, _ = strconv.ParseUint(name[1], 16, 64)
-			}
-			visit(filepath.Join(home, bundlesName, e.Name()), id, info.Size())
+		info, err := e.Info()
+		if err != nil || name == nil || !info.Mode().IsRegular() {
+			continue
+		}
+		switch path, kind := filepath.Join(home, bundlesName, e.Name()), name[2]; {
+		case kind == "cached", unused && kind == "part":
+			visit(path, 0, info.Size())
+		case unused && bytes.Contains(list, []byte(name[1])):
+			id, _ := strconv.ParseUint(name[1], 16, 64)
+			visit(path, id, info.Size())
 		}
 	}
 }

@@ -112,16 +112,21 @@ func (r *Reading) Result() (p bundle.Packed, ended bool, err error) {
 }
 
 // Remove makes a reusable file of the file, or deletes it, and frees its room. If it fails, the disk tries again later.
-func (s *Stored) Remove() (err error) {
+func (s *Stored) Remove() error {
+	return s.leave(".part", func(path string) { s.disk.keep(path, s.Index.Ranks()) })
+}
+
+// leave gives the file another suffix and hands it to keep, or else deletes it, and frees its room.
+func (s *Stored) leave(suffix string, keep func(path string)) (err error) {
 	defer s.disk.watchRemoval(s)()
 	s.marking.Lock()
 	defer s.marking.Unlock()
 	s.removed = true
-	d, part := s.disk, strings.TrimSuffix(s.path, ".bundle")+".part"
-	if !s.Damaged.Load() && vfs.Rename(s.path, part) == nil && vfs.Sync(d.dir) == nil {
-		d.keep(part, s.Index.Ranks())
+	d, renamed := s.disk, strings.TrimSuffix(s.path, ".bundle")+suffix
+	if !s.Damaged.Load() && vfs.Rename(s.path, renamed) == nil && vfs.Sync(d.dir) == nil {
+		keep(renamed)
 	} else {
-		err = errors.Join(d.discard(part), d.discard(s.path), vfs.Sync(d.dir))
+		err = errors.Join(d.discard(renamed), d.discard(s.path), vfs.Sync(d.dir))
 	}
 	if err == nil { // or else the file may come back, and the mark is left for Mount
 		err = d.discard(s.path + markSuffix)

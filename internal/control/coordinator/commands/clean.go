@@ -20,7 +20,8 @@ func (d *Desk) clean(r *request) poll {
 	released := false
 	return func() *pb.Answer {
 		if released {
-			if d.cat.Running() == nil && slices.ContainsFunc(d.fleet.Live(), d.collector.HoldsUnneeded) {
+			caching := d.copies.Caches.Any() && d.cat.Next.Floor <= d.cat.Released
+			if dropping := caching || slices.ContainsFunc(d.fleet.Live(), d.collector.HoldsUnneeded); dropping && d.cat.Running() == nil {
 				return nil
 			}
 			return drained

@@ -31,6 +31,7 @@ type Place struct {
 // Copies is who has what, from the live nodes' own reports.
 type Copies struct {
 	Summaries Summaries
+	Caches    Caches
 
 	cat   catalog.Catalog
 	term  *term.Term
@@ -65,6 +66,7 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles) *Copies {
 	}
 	c.staying, c.needed, c.seemedLost = listing{}, map[uint64]int{}, map[uint64]bool{}
 	c.Summaries = Summaries{c, map[call]int{}, map[call]int{}}
+	c.Caches = Caches{map[uint64][]*fleet.Node{}, map[*fleet.Node][]uint64{}, func(bundle uint64) { c.movedBundles[bundle] = true }}
 	c.term.Watch(c.follow)
 	return c
 }
@@ -170,6 +172,9 @@ func (c *Copies) Source(k *pb.Checkpoint, position int) *pb.Source {
 		p := fleet.Peer(h.Node)
 		p.InMemory = h.InMemory
 		source.Holders = append(source.Holders, p)
+	}
+	for _, n := range c.Caches.Of(b) {
+		source.Cachers = append(source.Cachers, fleet.Peer(n))
 	}
 	if Written(k, position) {
 		source.StoreKey = ledger.BundleKey(k.Dir, position, b.Id)

@@ -47,6 +47,7 @@ func (h *Handover) stepDonors() {
 		if n.Donor() {
 			h.freeDisk(n, h.dismiss(n.Session()))
 			h.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
+			h.copies.Caches.Take(n, nil)
 			h.tasks.Orphan(n)
 		}
 	}

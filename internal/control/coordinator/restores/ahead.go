@@ -162,7 +162,8 @@ func (rs *Restores) startErrand(e errand) bool {
 
 // onlyInStore reports whether a bundle that nodes may keep is on none.
 func (rs *Restores) onlyInStore(k *pb.Checkpoint, position int) bool {
-	return len(rs.copies.Holders(k.Record.Bundles[position])) == 0 && copies.Written(k, position) && rs.copies.IsLocal(k.Record.Id)
+	b := k.Record.Bundles[position]
+	return len(rs.copies.Holders(b))+len(rs.copies.Caches.Of(b)) == 0 && copies.Written(k, position) && rs.copies.IsLocal(k.Record.Id)
 }
 
 // adoptReadAhead ends the guessing, now that ranks say which cells of k they want. Bundles that are on their way from the store go on.

@@ -19,8 +19,8 @@ func (rs *Restores) Plan(assumeDead []string) (*pb.RestorePlan, error) {
 			return nil, errcode.New(errcode.Invalid, "no node or domain is called %q; `kedge status` lists them", name)
 		}
 	}
-	dead := func(h copies.Held) bool {
-		return slices.Contains(assumeDead, h.Node.Name()) || slices.Contains(assumeDead, h.Node.Domain())
+	dead := func(n *fleet.Node) bool {
+		return slices.Contains(assumeDead, n.Name()) || slices.Contains(assumeDead, n.Domain())
 	}
 	if fork := rs.Fork(); fork != "" {
 		return &pb.RestorePlan{Error: true, Reason: fork}, nil
@@ -70,19 +70,23 @@ func (rs *Restores) foresee(whole catalog.Whole) (chosen *pb.Checkpoint, passed 
 }
 
 // sourcesWithout says where k would be read from if some holders were dead, and counts the bundles that could not be.
-func (rs *Restores) sourcesWithout(k *pb.Checkpoint, dead func(copies.Held) bool) (tiers *pb.TierBytes, missing int) {
+func (rs *Restores) sourcesWithout(k *pb.Checkpoint, dead func(*fleet.Node) bool) (tiers *pb.TierBytes, missing int) {
 	tiers = &pb.TierBytes{}
 	for position, b := range k.Record.Bundles {
-		holders := slices.DeleteFunc(slices.Clone(rs.copies.Holders(b)), dead)
+		holders := slices.DeleteFunc(slices.Clone(rs.copies.Holders(b)), func(h copies.Held) bool { return dead(h.Node) })
+		cachers := slices.DeleteFunc(slices.Clone(rs.copies.Caches.Of(b)), dead)
+		ownCache := slices.IndexFunc(cachers, func(n *fleet.Node) bool { return n.Name() == b.Holders[0] })
 		own := slices.IndexFunc(holders, func(h copies.Held) bool { return h.Node.Name() == b.Holders[0] })
 		switch {
 		case !copies.HasSource(k, position, holders) || rs.copies.IsRotten(k, position):
 			missing++
 		case own >= 0 && holders[own].InMemory:
 			tiers.Memory += b.Bytes
-		case own >= 0:
+		case ownCache >= 0 && cachers[ownCache].Hello().Diskless:
+			tiers.Memory += b.Bytes
+		case own >= 0 || ownCache >= 0:
 			tiers.Disk += b.Bytes
-		case len(holders) > 0:
+		case len(holders)+len(cachers) > 0:
 			tiers.Peer += b.Bytes
 		default:
 			tiers.Store += b.Bytes
