@@ -17,6 +17,9 @@ enum {
 };
 
 /* Each kind lists its arguments, then {descriptors}, then -> its reply's. */
+/* The code with which the agent ends the restore of an untold program, for a newer checkpoint has come back. */
+enum { OVERTAKEN = -100 };
+
 enum kind {
   /* Requests. A newer one cancels an older one. */
   HELLO = 1, /* rank, size, calls, run number; text is job NUL run; {side socket, a file with the store's name [NUL server]} */
@@ -26,7 +29,8 @@ enum kind {
              /* without the ticket -> buffer ID, bytes, whether its pin is unrecorded, {buffer}; if skipped -> whether refused as unsafe */
   SKIP,      /* seq, step, flags; text is cause NUL detail; no reply */
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
-  PROBE,     /* bytes of the first snapshot, if there is no checkpoint -> ID, step, the saved number of ranks */
+  PROBE,     /* bytes of the first snapshot, if there is no checkpoint, whether the program is untold */
+             /* -> ID, step, the saved number of ranks */
              /* if that is another, how many ARRAYS there are; text is a note; {table} */
              /* a failure has the ID and step too, if the round had chosen a checkpoint */
   FETCH,     /* bytes wanted, 1 + the first that is needed, or 0 for all -> buffer ID, bytes, bytes verified, {buffer} */

@@ -16,7 +16,8 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   kdg_settle_outputs(k);
   kdg_forget_saved(k);
   kdg_set_probed(k, false), k->progress->told_sizes = 0;
-  struct message m = {.kind = PROBE, .arg = {kdg_region_bytes(k)}};
+  k->progress->told |= !k->progress->untold;
+  struct message m = {.kind = PROBE, .arg = {kdg_region_bytes(k), k->progress->untold}};
   int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
   if (!code) code = kdg_ask(k, &m, &fd, NEVER);
   bool answered = m.kind == REPLY && m.code == code && code <= KEDGE_OK;
@@ -226,6 +227,8 @@ static int end_restore(kedge_t *k, struct fetched *s, kedge_info_t *info, bool g
   if (!goes_back) hide_marks(k, true);
   else if (!failure) failure = kdg_fit_outputs(k, true);
   if (!failure) failure = kdg_check_regions(k, true);
+  if (!failure && k->progress->mixed && kdg_must_reshard(k)) /* cells that it lacks would keep the older one's bytes */
+    failure = kdg_fail(k, KEDGE_EUNREACHABLE, "a newer checkpoint with other blocks came back during the restore; launch the job again");
   if (!failure) failure = s->moved || kdg_must_reshard(k) ? kdg_reshard(k, &s->ended) : take_own_shard(k, s);
   kdg_close(&s->fd);
   kdg_lock(k);
@@ -310,7 +313,15 @@ __attribute__((noinline)) int kedge_restore(kedge_t *k, kedge_info_t *info) {
   if (info) *info = (kedge_info_t){0};
   int code = kdg_usable(k);
   if (!code) code = kdg_check_no_loop(k, "kedge_restore");
-  return code ? code : note_restore(k, info, restore(k, info, true, __builtin_frame_address(0)));
+  if (code) return code;
+  struct progress *progress = k->progress;
+  progress->untold = !progress->told && !progress->started;
+  while ((code = restore(k, info, true, __builtin_frame_address(0))) == OVERTAKEN) {
+    progress->mixed |= progress->torn;
+    note_start(k, code, false);
+  }
+  progress->told = true, progress->untold = progress->mixed = false;
+  return note_restore(k, info, code);
 }
 
 __attribute__((noinline)) int kedge_reread(kedge_t *k, kedge_info_t *info) {

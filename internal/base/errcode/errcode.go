@@ -25,6 +25,9 @@ const (
 	System      Code = -11 // anything else
 )
 
+// Overtaken ends a restore that the library begins again by itself, since a newer checkpoint has come back. No program ever sees it.
+const Overtaken Code = -100
+
 // Error is an error with a Code. Its text names the cause and the next step.
 type Error struct {
 	Code Code

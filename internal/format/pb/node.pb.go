@@ -1488,6 +1488,8 @@ type RoundReport struct {
 	Arrays        []uint64         `protobuf:"fixed64,31,rep,packed,name=arrays,proto3" json:"arrays,omitempty"`
 	Loaded        map[string]int64 `protobuf:"bytes,32,rep,name=loaded,proto3" json:"loaded,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by array: the saved cells that the ranks here have taken from this checkpoint, in any round
 	NoRoom        string           `protobuf:"bytes,70,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                                                              // why a rank here waits for memory; the leader frees some, or ends the round
+	Untold        uint32           `protobuf:"varint,210,opt,name=untold,proto3" json:"untold,omitempty"`                                                                          // ranks in it whose programs know nothing of any checkpoint, and which begin again if it is overtaken
+	Told          uint32           `protobuf:"varint,211,opt,name=told,proto3" json:"told,omitempty"`                                                                              // the other ranks in it
 	Reread        bool             `protobuf:"varint,71,opt,name=reread,proto3" json:"reread,omitempty"`                                                                           // the ranks here only read the checkpoint, and keep the work that they have done since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1598,6 +1600,20 @@ func (x *RoundReport) GetNoRoom() string {
 		return x.NoRoom
 	}
 	return ""
+}
+
+func (x *RoundReport) GetUntold() uint32 {
+	if x != nil {
+		return x.Untold
+	}
+	return 0
+}
+
+func (x *RoundReport) GetTold() uint32 {
+	if x != nil {
+		return x.Told
+	}
+	return 0
 }
 
 func (x *RoundReport) GetReread() bool {
@@ -3326,7 +3342,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06MEMORY\x10\x01\x12\b\n" +
-	"\x04DISK\x10\x02\"\xcb\x03\n" +
+	"\x04DISK\x10\x02\"\xf9\x03\n" +
 	"\vRoundReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\rR\brestored\x12\x14\n" +
@@ -3339,7 +3355,9 @@ const file_node_proto_rawDesc = "" +
 	"\x04wish\x18\x1e \x01(\v2\v.kedge.WishR\x04wish\x12\x16\n" +
 	"\x06arrays\x18\x1f \x03(\x06R\x06arrays\x126\n" +
 	"\x06loaded\x18  \x03(\v2\x1e.kedge.RoundReport.LoadedEntryR\x06loaded\x12\x17\n" +
-	"\ano_room\x18F \x01(\tR\x06noRoom\x12\x16\n" +
+	"\ano_room\x18F \x01(\tR\x06noRoom\x12\x17\n" +
+	"\x06untold\x18\xd2\x01 \x01(\rR\x06untold\x12\x13\n" +
+	"\x04told\x18\xd3\x01 \x01(\rR\x04told\x12\x16\n" +
 	"\x06reread\x18G \x01(\bR\x06reread\x1a9\n" +
 	"\vLoadedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -1187,6 +1187,7 @@ type RunStatus struct {
 	Waiting        bool                   `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                                       // its ranks wait for Kedge, and not for each other
 	Progress       int64                  `protobuf:"varint,41,opt,name=progress,proto3" json:"progress,omitempty"`                                     // changes as the bytes of its saves and restores move
 	SavesSinceStop uint32                 `protobuf:"varint,42,opt,name=saves_since_stop,json=savesSinceStop,proto3" json:"saves_since_stop,omitempty"` // as in RunReport, and the fewest that a node with ranks has seen
+	Newer          *Newer                 `protobuf:"bytes,210,opt,name=newer,proto3" json:"newer,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1340,6 +1341,82 @@ func (x *RunStatus) GetSavesSinceStop() uint32 {
 	return 0
 }
 
+func (x *RunStatus) GetNewer() *Newer {
+	if x != nil {
+		return x.Newer
+	}
+	return nil
+}
+
+// Newer is a checkpoint that has come back since the run chose an older one. Only another launch can take it.
+type Newer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Step          int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	GainMs        int64                  `protobuf:"varint,3,opt,name=gain_ms,json=gainMs,proto3" json:"gain_ms,omitempty"`               // how much sooner the job would reach its step, if a launch took no time
+	AskedAgoMs    int64                  `protobuf:"varint,4,opt,name=asked_ago_ms,json=askedAgoMs,proto3" json:"asked_ago_ms,omitempty"` // since the run asked for its state
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Newer) Reset() {
+	*x = Newer{}
+	mi := &file_status_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Newer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Newer) ProtoMessage() {}
+
+func (x *Newer) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Newer.ProtoReflect.Descriptor instead.
+func (*Newer) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Newer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Newer) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Newer) GetGainMs() int64 {
+	if x != nil {
+		return x.GainMs
+	}
+	return 0
+}
+
+func (x *Newer) GetAskedAgoMs() int64 {
+	if x != nil {
+		return x.AskedAgoMs
+	}
+	return 0
+}
+
 type DrainStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // 0: idle
@@ -1358,7 +1435,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1447,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1460,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{8}
+	return file_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DrainStatus) GetId() uint64 {
@@ -1473,7 +1550,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1562,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1575,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{9}
+	return file_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Totals) GetSinceUnixMs() int64 {
@@ -1582,7 +1659,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1671,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1684,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{10}
+	return file_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Event) GetSerial() uint64 {
@@ -1867,7 +1944,7 @@ const file_status_proto_rawDesc = "" +
 	"\x05heard\x18\x8f\x01 \x01(\bR\x05heard\x12)\n" +
 	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\x12 \n" +
 	"\x04exam\x18\xac\x02 \x01(\v2\v.kedge.ExamR\x04exam\x12\x1d\n" +
-	"\tforgotten\x18\xc8\x01 \x01(\bR\tforgotten\"\xea\x03\n" +
+	"\tforgotten\x18\xc8\x01 \x01(\bR\tforgotten\"\x8f\x04\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1889,7 +1966,14 @@ const file_status_proto_rawDesc = "" +
 	"skipDetail\x12\x18\n" +
 	"\awaiting\x18( \x01(\bR\awaiting\x12\x1a\n" +
 	"\bprogress\x18) \x01(\x03R\bprogress\x12(\n" +
-	"\x10saves_since_stop\x18* \x01(\rR\x0esavesSinceStop\"\xa4\x02\n" +
+	"\x10saves_since_stop\x18* \x01(\rR\x0esavesSinceStop\x12#\n" +
+	"\x05newer\x18\xd2\x01 \x01(\v2\f.kedge.NewerR\x05newer\"f\n" +
+	"\x05Newer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x17\n" +
+	"\again_ms\x18\x03 \x01(\x03R\x06gainMs\x12 \n" +
+	"\fasked_ago_ms\x18\x04 \x01(\x03R\n" +
+	"askedAgoMs\"\xa4\x02\n" +
 	"\vDrainStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1949,7 +2033,7 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_status_proto_goTypes = []any{
 	(*Status)(nil),         // 0: kedge.Status
 	(*Successor)(nil),      // 1: kedge.Successor
@@ -1959,63 +2043,65 @@ var file_status_proto_goTypes = []any{
 	(*Survival)(nil),       // 5: kedge.Survival
 	(*NodeStatus)(nil),     // 6: kedge.NodeStatus
 	(*RunStatus)(nil),      // 7: kedge.RunStatus
-	(*DrainStatus)(nil),    // 8: kedge.DrainStatus
-	(*Totals)(nil),         // 9: kedge.Totals
-	(*Event)(nil),          // 10: kedge.Event
-	nil,                    // 11: kedge.Totals.SkipsEntry
-	(*CheckpointInfo)(nil), // 12: kedge.CheckpointInfo
-	(*Settings)(nil),       // 13: kedge.Settings
-	(*MissedPin)(nil),      // 14: kedge.MissedPin
-	(*LastCall)(nil),       // 15: kedge.LastCall
-	(*Timesheet)(nil),      // 16: kedge.Timesheet
-	(*Blame)(nil),          // 17: kedge.Blame
-	(*Hello)(nil),          // 18: kedge.Hello
-	(*Outcome)(nil),        // 19: kedge.Outcome
-	(*Usage)(nil),          // 20: kedge.Usage
-	(*Span)(nil),           // 21: kedge.Span
-	(*ModeCount)(nil),      // 22: kedge.ModeCount
-	(*Misfit)(nil),         // 23: kedge.Misfit
-	(*Signals)(nil),        // 24: kedge.Signals
-	(*Endings)(nil),        // 25: kedge.Endings
-	(*Exam)(nil),           // 26: kedge.Exam
-	(*TierBytes)(nil),      // 27: kedge.TierBytes
+	(*Newer)(nil),          // 8: kedge.Newer
+	(*DrainStatus)(nil),    // 9: kedge.DrainStatus
+	(*Totals)(nil),         // 10: kedge.Totals
+	(*Event)(nil),          // 11: kedge.Event
+	nil,                    // 12: kedge.Totals.SkipsEntry
+	(*CheckpointInfo)(nil), // 13: kedge.CheckpointInfo
+	(*Settings)(nil),       // 14: kedge.Settings
+	(*MissedPin)(nil),      // 15: kedge.MissedPin
+	(*LastCall)(nil),       // 16: kedge.LastCall
+	(*Timesheet)(nil),      // 17: kedge.Timesheet
+	(*Blame)(nil),          // 18: kedge.Blame
+	(*Hello)(nil),          // 19: kedge.Hello
+	(*Outcome)(nil),        // 20: kedge.Outcome
+	(*Usage)(nil),          // 21: kedge.Usage
+	(*Span)(nil),           // 22: kedge.Span
+	(*ModeCount)(nil),      // 23: kedge.ModeCount
+	(*Misfit)(nil),         // 24: kedge.Misfit
+	(*Signals)(nil),        // 25: kedge.Signals
+	(*Endings)(nil),        // 26: kedge.Endings
+	(*Exam)(nil),           // 27: kedge.Exam
+	(*TierBytes)(nil),      // 28: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
 	6,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
-	12, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
+	13, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
 	7,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
-	8,  // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
-	9,  // 4: kedge.Status.totals:type_name -> kedge.Totals
-	10, // 5: kedge.Status.events:type_name -> kedge.Event
-	13, // 6: kedge.Status.settings:type_name -> kedge.Settings
+	9,  // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
+	10, // 4: kedge.Status.totals:type_name -> kedge.Totals
+	11, // 5: kedge.Status.events:type_name -> kedge.Event
+	14, // 6: kedge.Status.settings:type_name -> kedge.Settings
 	3,  // 7: kedge.Status.notice:type_name -> kedge.Notice
-	14, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
-	15, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
+	15, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
+	16, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
 	5,  // 10: kedge.Status.survival:type_name -> kedge.Survival
-	16, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
+	17, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
 	1,  // 12: kedge.Status.successors:type_name -> kedge.Successor
 	2,  // 13: kedge.Status.handover:type_name -> kedge.HandoverStatus
-	17, // 14: kedge.Status.blames:type_name -> kedge.Blame
-	18, // 15: kedge.Successor.nodes:type_name -> kedge.Hello
+	18, // 14: kedge.Status.blames:type_name -> kedge.Blame
+	19, // 15: kedge.Successor.nodes:type_name -> kedge.Hello
 	4,  // 16: kedge.Notice.left:type_name -> kedge.Left
-	17, // 17: kedge.Notice.blames:type_name -> kedge.Blame
-	19, // 18: kedge.Notice.reached:type_name -> kedge.Outcome
-	18, // 19: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	20, // 20: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	21, // 21: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	22, // 22: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	23, // 23: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	15, // 24: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	24, // 25: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	25, // 26: kedge.NodeStatus.endings:type_name -> kedge.Endings
-	26, // 27: kedge.NodeStatus.exam:type_name -> kedge.Exam
-	11, // 28: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	27, // 29: kedge.Event.tiers:type_name -> kedge.TierBytes
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	18, // 17: kedge.Notice.blames:type_name -> kedge.Blame
+	20, // 18: kedge.Notice.reached:type_name -> kedge.Outcome
+	19, // 19: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	21, // 20: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	22, // 21: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	23, // 22: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	24, // 23: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	16, // 24: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	25, // 25: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	26, // 26: kedge.NodeStatus.endings:type_name -> kedge.Endings
+	27, // 27: kedge.NodeStatus.exam:type_name -> kedge.Exam
+	8,  // 28: kedge.RunStatus.newer:type_name -> kedge.Newer
+	12, // 29: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	28, // 30: kedge.Event.tiers:type_name -> kedge.TierBytes
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -2036,7 +2122,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

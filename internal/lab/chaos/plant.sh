@@ -81,4 +81,5 @@ plant one-copy-listed diskless-tight 8 internal/control/coordinator/confirm/repo
 plant kept-has-one-copy diskless-repair "the checkpoint to outlast" internal/control/coordinator/copies/health.go 's/Pared || k.SingleCopy()/Pared || k.Saved()/'
 plant sick-rack-kept grey-loss-5 "the job stayed" internal/launch/supervisor/sick.go 's/if len(groups) == 0 {/if true {/'
 plant sick-rack-replaced-one-by-one grey-loss-5-large-rack "relaunches for the sickness" internal/launch/supervisor/sick.go 's/append(names, group...)/append(names, group[:min(1, len(group))]...)/'
+plant cache-unread third-wiped "a restore that reads only" internal/node/restore/cache.go 's/if len(o.Refs) == 0 || /if true || /'
 exit $missed

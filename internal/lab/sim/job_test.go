@@ -91,6 +91,7 @@ func (p *part) report() *pb.RunReport {
 		r.Connected, r.LowSeq = 0, 1<<63
 	} else if p.round != nil {
 		r.Rounds = []*pb.RoundReport{proto.CloneOf(p.round)}
+		p.sayWhetherTold(r.Rounds[0])
 	}
 	return r
 }
@@ -195,6 +196,7 @@ func (w *world) obeyRun(p *part, o *pb.RunOrders) {
 			w.logf("%s rank %d: %s", p.run.id, p.rank, choice.Error)
 			p.run.stuck = p.run.stuck || choice.Id == 0 && strings.Contains(choice.Error, "has saved, but cannot be restored: ") ||
 				w.swapped && w.lastCalm.Equal(w.now.Add(-tick)) && strings.Contains(choice.Error, "has saved, but")
+			checkOvertaken(w, p, choice)
 			p.run.asked = p.run.asked || asksOperator(choice)
 			p.run.broken = p.run.broken || p.round.Round > 2
 			p.round, p.choice, p.probed = &pb.RoundReport{Round: p.round.Round + 1}, nil, w.now

@@ -30,16 +30,17 @@ type disk struct {
 	copies  map[uint64]bundleCopy
 	records map[uint64]*pb.Record
 	notices *pb.Notices
+	cached  map[uint64]bundleCopy
 }
 
 func (w *world) newDisk() disk {
 	w.serial++
-	return disk{w.serial, map[uint64]bundleCopy{}, map[uint64]*pb.Record{}, nil}
+	return disk{w.serial, map[uint64]bundleCopy{}, map[uint64]*pb.Record{}, nil, map[uint64]bundleCopy{}}
 }
 
 // afterPowerCut returns what a process would find on the disk.
 func (d disk) afterPowerCut() disk {
-	d = disk{d.id, maps.Clone(d.copies), maps.Clone(d.records), d.notices}
+	d = disk{d.id, maps.Clone(d.copies), maps.Clone(d.records), d.notices, maps.Clone(d.cached)}
 	maps.DeleteFunc(d.copies, func(_ uint64, c bundleCopy) bool { return !c.synced })
 	return d
 }
@@ -218,6 +219,7 @@ func (w *world) obey(n *node, down *pb.Down) {
 	for _, id := range down.Forget {
 		delete(n.records, id)
 	}
+	followCache(n, down.Orders)
 	for _, id := range down.Orders.Drop {
 		if n.copies[id].heir && !slices.Contains(down.Orders.Disinherited, id) {
 			continue
@@ -247,7 +249,7 @@ func (w *world) obey(n *node, down *pb.Down) {
 }
 
 func (w *world) report(n *node) *pb.Up {
-	report := &pb.Report{Damage: slices.Clone(n.damage), Paths: w.paths(n)}
+	report := &pb.Report{Damage: slices.Clone(n.damage), Paths: w.paths(n), Cached: slices.Sorted(maps.Keys(n.cached))}
 	for _, id := range slices.Sorted(maps.Keys(n.copies)) {
 		c := n.copies[id]
 		if c.synced || n.diskless {
@@ -326,12 +328,15 @@ func (w *world) read(n *node, source *pb.Source) (found *bundleCopy, answered bo
 			return &c, true
 		}
 	}
-	if source.StoreKey == "" {
+	if c := readCaches(w, n, source); c != nil {
+		return c, true
+	} else if source.StoreKey == "" {
 		return nil, answered && len(source.Holders) > 0
-	} else if !w.reachesStore(n) {
+	} else if !w.reachesStore(n) || w.slowReads {
 		return nil, false
 	} else if w.goodInStore(source.StoreKey) {
 		checkStoreRead(w, n, source)
+		w.storeReads = append(w.storeReads, source.Bundle.Id)
 		return new(w.made[source.Bundle.Id]), true
 	}
 	bad("")

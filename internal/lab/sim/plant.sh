@@ -8,9 +8,10 @@ cd "$(dirname "$0")/../../.."
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 wanted=" $* " missed=0 simulation=TestPromises
+packages=(./internal/control/{coordinator,epoch})
 go test -c -vet=off -o "$scratch/sound" ./internal/lab/sim
 
-# plant BUG FILE SED-SCRIPT [TEST]. A bug that the simulation does not reach must fail that test of the coordinator or of package epoch.
+# plant BUG FILE SED-SCRIPT [TEST]. A bug that the simulation does not reach must fail that test, of one of the packages.
 plant() {
   [[ $wanted == "  " || $wanted == *" $1 "* ]] || return 0
   sed "$3" "internal/$2" >"$scratch/planted.go"
@@ -20,7 +21,7 @@ plant() {
   fi
   echo "{\"Replace\": {\"internal/$2\": \"$scratch/planted.go\"}}" >"$scratch/overlay.json"
   if (($# > 3)); then
-    go test -vet=off -overlay "$scratch/overlay.json" -run "^$4$" ./internal/control/{coordinator,epoch} >"$scratch/out" 2>&1 || true
+    go test -vet=off -overlay "$scratch/overlay.json" -run "^$4$" "${packages[@]}" >"$scratch/out" 2>&1 || true
     if grep -q -- "--- FAIL: $4" "$scratch/out"; then echo "caught $1: $4"; else echo "MISSED $1" && missed=1; fi
     return
   fi
@@ -142,4 +143,8 @@ plant run-after-cession control/coordinator/runs/succession.go 's/if ru.cat.Cess
 plant nodes-confirm-beside-donors control/catalog/handover.go 's/ && stored.Handover == nil//' TestEchoesConfirmNothingWhileDonorsMayTakeTheJobBack
 plant halt-after-last-look control/coordinator/commands/halt.go 's/if d.requeuer != "" {/if false {/' TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes
 plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//' TestASuccessorClaimsOnlyOnceTheOldVotersAreDead
+
+packages=(./internal/lab/sim)
+plant cachers-untold control/coordinator/copies/copies.go 's/range c.Caches.Of(b) {/range c.Caches.Of(b)[:0] {/' TestAThirdOfTheNodesAreLostAndOnlyTheirShareIsReadFromTheStore
+plant told-rank-overtaken control/coordinator/restores/newer.go 's/t.untold < run.Size/t.untold == 0/' TestAThirdOfTheNodesComeBackWhileTheStoreIsRead
 exit $missed

@@ -36,7 +36,9 @@ const (
 var epochStart = time.Unix(1_800_000_000, 0)
 
 type world struct {
-	readsAhead bool // its launcher has the nodes do so
+	readsAhead bool     // its launcher has the nodes do so
+	slowReads  bool     // no read of the store ends
+	storeReads []uint64 // of bundles
 
 	rand *rand.Rand
 	now  time.Time

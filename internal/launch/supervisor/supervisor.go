@@ -61,6 +61,7 @@ type supervisor struct {
 	strays            bool     // ranks may have outlived their launch, and no later one is known to have restored
 	signalled         stepSignals
 	relaunch          string // why a rank of the last launch has asked for another
+	overtakenBy       uint64 // the last checkpoint for which the job was launched again
 	probe             probe
 	forgone           forgone
 	waitingFor        string // as last reported
@@ -257,6 +258,8 @@ func (s *supervisor) check(run *pb.RunStatus) {
 		if s.out.Kill = !s.pulse.died.IsZero() || !s.court.examinesHang(hang); s.out.Kill { // a dead rank is evidence enough
 			s.fail(hang, true)
 		}
+	} else if s.overtaken(run) {
+		s.takeNewer(run.Newer)
 	} else if sickness := s.layout.sickness(s.Status); sickness != "" && !s.pulse.left {
 		s.out.Kill = true
 		s.fail(sickness, false)

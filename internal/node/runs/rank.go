@@ -44,6 +44,7 @@ type rank struct {
 	mode            mode
 	calls           uint64        // its highest seq
 	restores        uint64        // and failed probes, since that call
+	untold          bool          // see Untold
 	behind          uint64        // how many more of those it made while it was not connected here
 	waiting         uint64        // the seq for which it is waiting for room
 	awaiting        time.Time     // since when it is in kedge_wait

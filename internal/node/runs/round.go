@@ -202,6 +202,12 @@ func (rd *round) source(rank uint32) *pb.Source {
 
 func (rd *round) report() *pb.RoundReport {
 	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Reread: rd.reread, Tiers: rd.tiers.Report(), Wish: rd.resharding.sent, Arrays: rd.arrays, Loaded: rd.loaded}
+	for _, k := range rd.run.ranks {
+		if k.restore != nil && k.restore.round == rd && k.untold {
+			report.Untold++
+		}
+	}
+	report.Told = uint32(rd.members) - report.Untold
 	if len(rd.noRoom) > 0 {
 		report.NoRoom = board.Text(rd.noRoom[slices.Min(slices.Collect(maps.Keys(rd.noRoom)))])
 	}
@@ -214,6 +220,13 @@ func (rd *round) report() *pb.RoundReport {
 		}
 	}
 	return report
+}
+
+// Untold implements snapshot.Rank.
+func (k *rank) Untold(untold bool) {
+	k.host.Lock()
+	defer k.host.Unlock()
+	k.untold = untold
 }
 
 // Probe implements snapshot.Rank.

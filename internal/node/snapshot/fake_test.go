@@ -290,6 +290,8 @@ func (r *fakeRank) latest() (c *fakeCapture) {
 	return c
 }
 
+func (r *fakeRank) Untold(bool) {}
+
 func (r *fakeRank) Probe(ctx context.Context) (Info, []Region, error) {
 	var hook func(context.Context)
 	if r.locked(func() { hook = r.onProbe }); hook != nil {

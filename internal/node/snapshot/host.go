@@ -120,6 +120,8 @@ type Rank interface {
 	Skip(seq uint64, step int64, why *Skipped)
 	// Wait blocks until attempt seq is saved, or durable, or fails with *Skipped.
 	Wait(ctx context.Context, seq uint64, durable bool) (Info, error)
+	// Untold says whether the next Probe is for a program that knows nothing of any checkpoint, so that its restore may be overtaken.
+	Untold(bool)
 	// Probe returns the run's checkpoint and this rank's regions in it.
 	Probe(ctx context.Context) (Info, []Region, error)
 	// Prefetch returns the probed shard once its first want bytes are verified, and how

@@ -40,6 +40,7 @@ type Restores struct {
 	rounds   map[uint64]*round
 	restores term.Motion
 	ahead    readAhead
+	first    firstChoice
 	reachState
 }
 
@@ -52,7 +53,7 @@ func New(
 		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi,
 		runs: ru, tasks: ts, inspector: in, attempts: at,
 	}
-	rs.term.ForEachRun(func() { rs.rounds, rs.restores = map[uint64]*round{}, term.Motion{} })
+	rs.term.ForEachRun(func() { rs.rounds, rs.restores, rs.first = map[uint64]*round{}, term.Motion{}, firstChoice{} })
 	return rs
 }
 
@@ -76,14 +77,16 @@ type round struct {
 
 // tally is one round as the nodes report it now.
 type tally struct {
-	restored  uint32
-	tiers     *pb.TierBytes
-	failure   *pb.RoundReport
-	failedOn  *fleet.Node
-	allFailed []suspect
-	cramped   []cramped
-	entered   int  // ranks on the nodes that are in it
-	stale     bool // a node entered it under an earlier epoch's choice
+	restored     uint32
+	tiers        *pb.TierBytes
+	failure      *pb.RoundReport
+	failedOn     *fleet.Node
+	allFailed    []suspect
+	cramped      []cramped
+	entered      int    // ranks on the nodes that are in it
+	told, untold uint32 // see pb.RoundReport
+	wished       bool   // some rank asks for other blocks than it saved
+	stale        bool   // a node entered it under an earlier epoch's choice
 }
 
 // Step picks a checkpoint for each new round, and gives each restore its verdict.
@@ -112,6 +115,9 @@ func (rs *Restores) Step(room Room) {
 		case choice.Id != 0:
 			rs.stepReshard(run, choice, &r.resharding)
 			rs.followRestore(r, t)
+			if r == rs.first.round {
+				rs.first.tally = t
+			}
 			rs.watchRestore(run, choice, r, t, room)
 		}
 	}
@@ -135,6 +141,7 @@ func (rs *Restores) tallyRounds(run *pb.Run) map[uint64]*tally {
 				tallies[r.Round] = t
 			}
 			t.restored += r.Restored
+			t.told, t.untold, t.wished = t.told+r.Told, t.untold+r.Untold, t.wished || r.Wish != nil
 			t.entered += ranks.Count(p.Ranks)
 			t.stale = t.stale || p.Number != 0 && p.Number != run.Number
 			t.tiers.Memory += r.Tiers.GetMemory()
@@ -219,8 +226,12 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 		}
 		choice.Id, choice.Step = chosen.Record.Id, chosen.Record.Step
 		choice.Note = strings.Join(append(rs.explainLost(chosen), rs.explainPassed(passed)...), "; ")
+		if len(passed) > 0 { // the read may be long
+			rs.term.Event(&pb.Event{Kind: "fall-back", Id: choice.Id, Step: choice.Step, Detail: choice.Note})
+		}
 	}
 	r.chosen = rs.term.Now()
+	rs.noteFirstChoice(r)
 	rs.term.Log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
 	rs.confirmer.NeedConfirmation()
 }
@@ -287,7 +298,10 @@ func (rs *Restores) NothingToRestore(passed []*pb.Checkpoint) error {
 
 func (rs *Restores) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *tally, room Room) {
 	k := rs.cat.Find(choice.Id)
-	switch {
+	switch newer := rs.overtake(run, choice, t); {
+	case newer != nil && t.failure == nil:
+		rs.fail(choice, newer)
+		return
 	case t.failure != nil:
 		code := errcode.Code(t.failure.ErrorCode)
 		if code == errcode.Unreachable {
@@ -309,6 +323,7 @@ func (rs *Restores) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *ta
 		verdict := proto.CloneOf(choice)
 		verdict.Restored, verdict.Dropped = true, rs.droppedBlock(choice.Round)
 		rs.noteResharded(run, verdict)
+		rs.first.restored = term.Earliest(rs.first.restored, rs.term.Now())
 		rs.term.Log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
 		rs.term.Event(&pb.Event{Kind: "restore", Id: choice.Id, Step: choice.Step, Detail: verdict.Note, TookMs: rs.term.Since(r.asked).Milliseconds(), Tiers: t.tiers})
 		return
@@ -377,7 +392,11 @@ func (rs *Restores) fail(choice *pb.Choice, err error) {
 	verdict.Error, verdict.ErrorCode = err.Error(), int32(errcode.CodeOf(err))
 	rs.term.Log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
 	rs.confirmer.NeedConfirmation()
-	rs.term.Event(&pb.Event{Kind: "restore-failed", Id: choice.Id, Step: choice.Step, Detail: verdict.Error})
+	kind := "restore-failed"
+	if errcode.CodeOf(err) == errcode.Overtaken {
+		kind = "overtaken"
+	}
+	rs.term.Event(&pb.Event{Kind: kind, Id: choice.Id, Step: choice.Step, Detail: verdict.Error})
 }
 
 // UnderWay reports whether ranks may be reading a chosen checkpoint.

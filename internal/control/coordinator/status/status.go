@@ -205,6 +205,7 @@ func (rp *Reporter) runStatus() *pb.RunStatus {
 		StartedUnixMs: run.StartedUnixMs, RestoredId: run.Restored, OpenAttempts: uint32(len(rp.attempts.Open())), Failed: rp.runs.Failed(),
 		Waiting: rp.awaited(), Progress: rp.attempts.Progress().Bytes() + rp.restores.Progress().Bytes(), SavesSinceStop: rp.runs.SavesSinceStop(),
 	}
+	s.Newer = rp.restores.Newer()
 	for _, e := range slices.Backward(rp.cat.Events) {
 		if e.Kind == "saved" || e.Kind == "run" {
 			break

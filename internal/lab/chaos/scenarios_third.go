@@ -1,0 +1,98 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/local"
+)
+
+// thirdScenarios lose a third of the nodes, among them both holders of a bundle, while a drain takes many checkpoints' time.
+func thirdScenarios() []scenario {
+	third := func(name string, diskless bool, script func(*runner)) scenario {
+		return scenario{name: name, script: script, diskless: diskless, layout: slices.Repeat([]int{1}, 9), ranks: 9, bytes: 512 << 10, even: true,
+			flags: []string{"--drain-rate", "1500kB/s", "--restore-wait", "2s"}}
+	}
+	return []scenario{
+		third("third-power-cut", false, thirdWithDisks),
+		third("third-wiped", false, thirdAndAnother),
+		third("third-diskless", true, thirdAndAnother),
+	}
+}
+
+// awaitFallBack runs the job until the durable checkpoint has left the nodes, and returns a third of them that newer ones cannot do without.
+func awaitFallBack(r *runner) (third []int) {
+	r.relaunch()
+	r.saving()
+	status := r.awaitStatus("a durable checkpoint that has left the nodes", func(s *pb.Status) string {
+		if i := slices.IndexFunc(s.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == s.Floor }); i < 0 || s.Run.GetLastId() < s.Floor+4 {
+			return "it has not"
+		}
+		return ""
+	})
+	byName := func(name string) int {
+		return slices.IndexFunc(r.nodes, func(node int) bool { return local.NodeName(node) == name })
+	}
+	first := pick(r, status.Nodes)
+	third = []int{byName(first.Hello.Name), byName(first.Partners[0])}
+	return append(third, pick(r, r.except(third)))
+}
+
+// readOnlyTheLost expects that the last restore has read from the store no more than the share of so many nodes.
+func readOnlyTheLost(r *runner, lost int) {
+	var tiers *pb.TierBytes
+	r.owed("the restore's event", 0, func(ctx context.Context) error {
+		answer, err := r.cluster.Do(ctx, &pb.Command{Verb: pb.Command_STATUS})
+		for _, e := range answer.GetStatus().GetEvents() {
+			if e.Kind == "restore" {
+				tiers = e.Tiers
+			}
+		}
+		return err
+	})
+	all := tiers.GetMemory() + tiers.GetDisk() + tiers.GetPeer() + tiers.GetStore()
+	r.expect(tiers.GetStore()*int64(len(r.nodes)) <= all*int64(lost), "a restore that reads only what was lost", fmt.Sprint(tiers))
+}
+
+// thirdWithDisks falls back with caches that are whole, and then with damaged ones while the nodes come back.
+func thirdWithDisks(r *runner) {
+	third := awaitFallBack(r)
+	r.kill(third...)
+	r.restored()
+	readOnlyTheLost(r, len(third))
+	r.heal()
+
+	third = awaitFallBack(r)
+	r.kill(third...)
+	cached, err := filepath.Glob(filepath.Join(r.Dir, "node*", "*", "bundles", "*.cached"))
+	r.must(err)
+	r.must(eachFile(cached, r.tear)) // a cache is no copy, so this is no harm that could excuse anything
+	r.relaunch()
+	r.sleep(r.upTo(3 * time.Second))
+	r.heal()
+	r.saving()
+	r.conclude()
+}
+
+// thirdAndAnother loses their disks too, and one more node during the restore.
+func thirdAndAnother(r *runner) {
+	third := awaitFallBack(r)
+	r.wipe(third...)
+	r.relaunch()
+	r.awaitStatus("a choice", func(s *pb.Status) string {
+		if s.Run.GetId() != r.job.run || s.Run.Progress == 0 {
+			return "no byte has moved"
+		}
+		return ""
+	})
+	r.wipe(pick(r, r.except(third)))
+	r.restored()
+	readOnlyTheLost(r, len(third)+1)
+	r.heal()
+	r.saving()
+	r.conclude()
+}
