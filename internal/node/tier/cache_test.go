@@ -137,7 +137,7 @@ func TestACachedCopyStaysInMemoryWhileThereIsRoom(t *testing.T) {
 		k.Abort()
 	}
 	p.budget.takenAt = p.budget.takenAt.Add(-2 * surplusLife) // the ranks have died
-	p.review()
+	_, _ = p.review()
 	require.Len(t, p.Cache.All(), 1)
 	chunk, err := p.Cache.All()[0].Read(bundle.Ref{}, make([]byte, 40*Block))
 	require.NoError(t, err)

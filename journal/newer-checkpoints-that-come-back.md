@@ -1,0 +1,34 @@
+# A newer checkpoint that comes back
+
+## The problem
+
+Racks came back with their disks at 27 s. The restore read the store until 51 s, and the job gave up 17 intervals. A round's choice was final.
+
+## The design
+
+A choice is still never changed. Its round ends, and `Choose` is asked again in another, so there is no second rule for what a restore takes. The question is only whether to end it, and how.
+
+**Whether.** Staying costs the work between the two checkpoints, by the job's own clock, and the rest of the read. Changing costs a read of the newer one, and perhaps a launch. Once the restore is over, the gain shrinks as the work is redone, and it ends with the run's first checkpoint call. That part matters more than it seems, for [the cache](a-cache-of-the-durable-checkpoint.md) makes the read so short that racks seldom return within it.
+
+**How.** A rank that has been told nothing says so with its probe, from inside `kedge_restore`. If every rank has said so, the leader ends the round with a code that the library takes as "begin again". Such a rank cannot leave the call before the verdict, so no race can tell a program anything meanwhile. Otherwise the status names the gain, and `kedge run` weighs it against the start-up that it has just timed, plus half of that for ending the launch.
+
+## Options
+
+These were weighed by reading.
+
+| Option | Why not |
+|---|---|
+| Always relaunch. | It costs 300 s of start-up where none is needed, and does nothing without `kedge run`. |
+| Change the choice within the round. | Each agent would have to take back a probe's answer, a window and a half-filled buffer. A new round has all that already. |
+| End the round unless some rank is known to have been told. | A late `kedge_probe` would race with the verdict. Only word from all ranks is evidence. |
+| Give the program `KEDGE_ELOST`, after which programs try again. | Not all do, and one that has sized its arrays from the probe would go on with those. |
+
+## Guards
+
+- A checkpoint that was whole at the choice, and that its readers could not reach, does not count as having come back. Nor is a launch spent twice on one checkpoint.
+- An overtaken restore may have written to the regions. The next fills them all, unless it is on other blocks, where a cell that nobody saved would keep the older checkpoint's bytes. So a restore with a wish is left to the launcher, and one that finds other blocks after it was overtaken fails.
+
+## What went wrong on the way
+
+- The first script expected a relaunch, and got none. The nodes that came back also had the older checkpoint, so they ended its read at once, and a launch would have cost more than the one second at stake. Kedge was right.
+- The rest of the read was first estimated from where the leader believed the bundles to be. With holders whose files were gone, and a store that was down, that came to nothing, and the job sat out `--restore-wait`. A read that stands still now counts for as long again.
