@@ -79,7 +79,7 @@ func newOutage(t *testing.T, seed uint64) *outage {
 			w.kill(n)
 		}
 	})
-	o.until("a durable checkpoint that has left the nodes", func() bool {
+	stepUntil(o, "a durable checkpoint that has left the nodes", func() bool {
 		o.durable = w.fact(w.ledger().Floor)
 		return o.durable != nil && !slices.ContainsFunc(o.durable.call.bundles, w.heldGood)
 	})
@@ -94,14 +94,14 @@ func newOutage(t *testing.T, seed uint64) *outage {
 	return o
 }
 
-func (o *outage) until(what string, done func() bool) {
+func stepUntil(o *outage, what string, done func() bool) {
 	for end := o.now.Add(10 * time.Minute); !done(); o.step() {
 		require.Empty(o.t, o.violation, "seed %d", o.seed)
 		require.True(o.t, o.now.Before(end), "seed %d never has %s", o.seed, what)
 	}
 }
 
-func (o *outage) strike(wipe bool, nodes ...*node) {
+func cutThird(o *outage, wipe bool, nodes ...*node) {
 	for _, n := range nodes {
 		held := n.copies
 		if cutPower(o.world, n); wipe {
@@ -116,8 +116,8 @@ func (o *outage) strike(wipe bool, nodes ...*node) {
 	o.excuse()
 }
 
-// chosen returns the latest run once all of its ranks have heard its choice, or nil.
-func (o *outage) chosen() *run {
+// chosenRun returns the latest run once all of its ranks have heard its choice, or nil.
+func chosenRun(o *outage) *run {
 	r := o.runs[len(o.runs)-1]
 	if r.broken || slices.ContainsFunc(r.parts, func(p *part) bool { return p.round == nil || p.choice.GetId() == 0 }) {
 		return nil
@@ -125,8 +125,8 @@ func (o *outage) chosen() *run {
 	return r
 }
 
-func (o *outage) resume() *run {
-	o.until("a restore", func() bool { r := o.runs[len(o.runs)-1]; return !r.broken && r.base != 0 })
+func resumedRun(o *outage) *run {
+	stepUntil(o, "a restore", func() bool { r := o.runs[len(o.runs)-1]; return !r.broken && r.base != 0 })
 	return o.runs[len(o.runs)-1]
 }
 
@@ -135,16 +135,16 @@ func TestAThirdOfTheNodesAreLostAndOnlyTheirShareIsReadFromTheStore(t *testing.T
 	fallBacks := 0
 	for seed := range uint64(12) {
 		o := newOutage(t, seed)
-		o.strike(seed%2 == 0, o.victims...)
+		cutThird(o, seed%2 == 0, o.victims...)
 		o.storeReads = nil
 		if seed%3 == 0 { // and another during the restore
-			o.until("a choice", func() bool {
+			stepUntil(o, "a choice", func() bool {
 				r := o.runs[len(o.runs)-1]
 				return !r.broken && r.parts[0].choice.GetId() != 0 || !r.broken && r.base != 0
 			})
-			o.strike(true, o.nodes[slices.IndexFunc(o.nodes, func(n *node) bool { return n.up && n.leader == nil })])
+			cutThird(o, true, o.nodes[slices.IndexFunc(o.nodes, func(n *node) bool { return n.up && n.leader == nil })])
 		}
-		if o.resume().base == o.durable.id {
+		if resumedRun(o).base == o.durable.id {
 			fallBacks++
 		}
 		for _, bundle := range o.storeReads {
@@ -168,10 +168,10 @@ func TestAThirdOfTheNodesComeBackWhileTheStoreIsRead(t *testing.T) {
 		for _, n := range o.nodes {
 			clear(n.cached)
 		}
-		o.strike(false, o.victims...)
+		cutThird(o, false, o.victims...)
 		var r *run
-		o.until("a choice", func() bool {
-			r = o.chosen()
+		stepUntil(o, "a choice", func() bool {
+			r = chosenRun(o)
 			return r != nil || o.runs[len(o.runs)-1].base != 0 && !o.runs[len(o.runs)-1].broken
 		})
 		if r == nil || r.parts[0].choice.Id != o.durable.id {
@@ -186,7 +186,7 @@ func TestAThirdOfTheNodesComeBackWhileTheStoreIsRead(t *testing.T) {
 			o.step()
 		}
 		o.slowReads = false
-		if resumed := o.resume(); r.parts[0].probes() {
+		if resumed := resumedRun(o); r.parts[0].probes() {
 			told++
 			require.Equal(t, o.durable.id, resumed.base, "seed %d", seed)
 		} else {

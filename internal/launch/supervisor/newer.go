@@ -12,7 +12,7 @@ const leastTeardown = 2 * time.Second
 
 // overtaken reports whether a relaunch would take a newer checkpoint that has come back, and get further sooner.
 // Each is tried once, so nodes that keep coming and going cannot hold the job up.
-func (s *supervisor) overtaken(run *pb.RunStatus) bool {
+func overtaken(s *supervisor, run *pb.RunStatus) bool {
 	newer := run.GetNewer()
 	if newer == nil || newer.Id <= s.overtakenBy || s.pulse.left || s.Errand {
 		return false
@@ -23,7 +23,7 @@ func (s *supervisor) overtaken(run *pb.RunStatus) bool {
 }
 
 // takeNewer ends the launch. That is nobody's failure.
-func (s *supervisor) takeNewer(newer *pb.Newer) {
+func takeNewer(s *supervisor, newer *pb.Newer) {
 	s.say("resume", "checkpoint %d (step %d) has come back, and is %s ahead, so the job is launched again", newer.Id, newer.Step, health.Span(newer.GainMs))
 	s.out.Kill, s.strays, s.overtakenBy = true, true, newer.Id
 	s.noteEnd()

@@ -258,8 +258,8 @@ func (s *supervisor) check(run *pb.RunStatus) {
 		if s.out.Kill = !s.pulse.died.IsZero() || !s.court.examinesHang(hang); s.out.Kill { // a dead rank is evidence enough
 			s.fail(hang, true)
 		}
-	} else if s.overtaken(run) {
-		s.takeNewer(run.Newer)
+	} else if overtaken(s, run) {
+		takeNewer(s, run.Newer)
 	} else if sickness := s.layout.sickness(s.Status); sickness != "" && !s.pulse.left {
 		s.out.Kill = true
 		s.fail(sickness, false)
