@@ -8,13 +8,19 @@ Racks came back with their disks at 27 s. The restore read the store until 51 s,
 
 A choice is still never changed. Its round ends, and `Choose` is asked again in another, so there is no second rule for what a restore takes. The question is only whether to end it, and how.
 
-**Whether.** Staying costs the work between the two checkpoints, by the job's own clock, and the rest of the read. Changing costs a read of the newer one, and perhaps a launch. Once the restore is over, the gain shrinks as the work is redone, and it ends with the run's first checkpoint call. That part matters more than it seems, for [the cache](a-cache-of-the-durable-checkpoint.md) makes the read so short that racks seldom return within it.
+**Whether.** Staying costs the work between the two checkpoints, by the job's own clock, and the rest of the read. Changing costs a read of the newer one, and perhaps a launch.
 
-**How.** A rank that has been told nothing says so with its probe, from inside `kedge_restore`. If every rank has said so, the leader ends the round with a code that the library takes as "begin again". Such a rank cannot leave the call before the verdict, so no race can tell a program anything meanwhile. Otherwise the status names the gain, and `kedge run` weighs it against the start-up that it has just timed, plus half of that for ending the launch.
+**How.** A rank that has been told nothing says so with its probe, from inside `kedge_restore`. If every rank has said so, the leader ends the round with a code that the library takes as "begin again". Such a rank cannot leave the call before the verdict, so no race can tell a program anything meanwhile. Otherwise the status names the gain, and `kedge run` weighs it against the start-up that it has just timed, plus half of that for ending the launch. It then sends `ABANDON`, after which the round cannot succeed, and ends the launch only once the status shows that.
+
+## A relaunch after the restore was built, and taken out
+
+[The cache](a-cache-of-the-durable-checkpoint.md) makes the read so short that racks may return just after it. So the commit "restores: take a newer checkpoint that comes back, where that is sooner" went on offering the relaunch until the run's first checkpoint call, with a gain that shrank as the work was redone. It could have saved up to a whole drain's lag.
+
+But a program that has resumed from the older checkpoint cuts its own history files back to it, or begins a month's file anew. A jump forward then leaves a hole in files of which Kedge knows nothing, where going on would have filled it. A crash at that moment does the same, but Kedge must not cause one. Time is not worth a wrong answer, so the offer now ends with the verdict. `ABANDON` closes the race between the two, except that a new leader does not know of it.
 
 ## Options
 
-These were weighed by reading.
+The others were weighed by reading.
 
 | Option | Why not |
 |---|---|

@@ -35,10 +35,10 @@ case $CASE in
   second) await is_reading; cluster kill --wipe "$(ask status "[n['hello']['name'] for n in j['nodes'] if n.get('up') and n.get('ranks') and not n.get('voter')][0]")" ;;
   returned | probed) await is_reading; cluster start $victims ;;
 esac
-# The last launch counts. A relaunch for a newer checkpoint comes within moments.
+# The last launch counts.
 has_resumed() { [ "$(tac log | sed '/launch [0-9]*:/q' | grep -c 'restored step [1-9]')" = $nodes ]; }
 launches() { grep -c 'launch [0-9]*:' log; }
-until [ "$(launches)" = "${counted:-}" ]; do await has_resumed; ended=$EPOCHREALTIME counted=$(launches); sleep 2; done
+await has_resumed; ended=$EPOCHREALTIME counted=$(launches)
 ! grep 'WRONG BYTES' log || wrong "wrong bytes"
 [ -z "${VERBOSE:-}" ] || grep 'kedge run' log
 awk -v read=$(($(read_so_far) - before)) -v all=$((nodes * KB * 1024)) -v began="$began" -v ended="$ended" -v launches="$counted" '

@@ -51,7 +51,6 @@ func TestOnlyAnotherLaunchTakesItFromRanksThatMayKnowOfTheOlder(t *testing.T) {
 	for name, round := range map[string]*pb.RoundReport{
 		"probed":       {Told: 1},
 		"other blocks": {Untold: 1, Wish: &pb.Wish{}},
-		"restored":     {Untold: 1, Restored: 1},
 	} {
 		s, _, comeBack := fellBack(t, round)
 		require.Nil(t, s.newer(), name)
@@ -62,14 +61,26 @@ func TestOnlyAnotherLaunchTakesItFromRanksThatMayKnowOfTheOlder(t *testing.T) {
 	}
 }
 
-func TestItIsNotWorthALaunchOnceTheWorkIsRedoneOrACallIsMade(t *testing.T) {
-	s, run, comeBack := fellBack(t, &pb.RoundReport{Told: 1, Restored: 1})
+func TestARestoreThatHasSucceededIsNeverGivenUp(t *testing.T) {
+	s, run, comeBack := fellBack(t, &pb.RoundReport{Told: 1})
 	comeBack()
-	s.pass(11 * time.Minute)
+	run.Rounds[0].Restored = 1
+	s.pass(time.Second)
+	s.ask(&pb.Command{Verb: pb.Command_ABANDON, AfterRun: run.Id})
+	require.True(t, s.c.cat.Round(0).Choice.Restored)
 	require.Nil(t, s.newer())
+}
 
-	s, run, comeBack = fellBack(t, run.Rounds[0])
+func TestARestoreThatItsLauncherHasAbandonedNeverSucceeds(t *testing.T) {
+	s, run, comeBack := fellBack(t, &pb.RoundReport{Told: 1})
 	comeBack()
-	s.capture(run)
-	require.Nil(t, s.newer())
+	s.ask(&pb.Command{Verb: pb.Command_ABANDON, AfterRun: "another"})
+	require.False(t, s.newer().Abandoned)
+	s.ask(&pb.Command{Verb: pb.Command_ABANDON, AfterRun: run.Id})
+	require.True(t, s.newer().Abandoned)
+	run.Rounds[0].Restored = 1
+	s.pass(time.Minute)
+	require.False(t, s.c.cat.Round(0).Choice.Restored)
+	s.pass(2 * time.Minute) // the launcher has died
+	require.EqualValues(t, errcode.Unreachable, s.c.cat.Round(0).Choice.ErrorCode)
 }

@@ -48,6 +48,7 @@ const (
 	// Either side of a hand-over may leave the job to the other before it has resumed. Whichever the leader grants first bars the other.
 	Command_FORGO     Command_Verb = 42  // donor from asks to be released as soon as nothing depends on it
 	Command_GIVE_BACK Command_Verb = 43  // from asks that its donors are kept
+	Command_ABANDON   Command_Verb = 210 // the restore of after_run must not succeed, if its status still has a newer checkpoint, since the sender is going to end it
 	Command_REQUEUE   Command_Verb = 200 // the `kedge run` named in from will requeue its job, unless the status that answers has a halt; later halts fail
 )
 
@@ -75,6 +76,7 @@ var (
 		41:  "HAND_OVER",
 		42:  "FORGO",
 		43:  "GIVE_BACK",
+		210: "ABANDON",
 		200: "REQUEUE",
 	}
 	Command_Verb_value = map[string]int32{
@@ -99,6 +101,7 @@ var (
 		"HAND_OVER":        41,
 		"FORGO":            42,
 		"GIVE_BACK":        43,
+		"ABANDON":          210,
 		"REQUEUE":          200,
 	}
 )
@@ -150,7 +153,7 @@ type Command struct {
 	From          string                 `protobuf:"bytes,140,opt,name=from,proto3" json:"from,omitempty"`
 	To            string                 `protobuf:"bytes,141,opt,name=to,proto3" json:"to,omitempty"`
 	Stages        []*Stage               `protobuf:"bytes,142,rep,name=stages,proto3" json:"stages,omitempty"`                     // STAGE: the nodes that should read ahead
-	AfterRun      string                 `protobuf:"bytes,144,opt,name=after_run,json=afterRun,proto3" json:"after_run,omitempty"` // STAGE: the leader's run before the launch
+	AfterRun      string                 `protobuf:"bytes,144,opt,name=after_run,json=afterRun,proto3" json:"after_run,omitempty"` // STAGE and ABANDON: the leader's run before the launch
 	Size          uint32                 `protobuf:"varint,143,opt,name=size,proto3" json:"size,omitempty"`                        // STAGE: the ranks of the coming run
 	Slots         uint32                 `protobuf:"varint,145,opt,name=slots,proto3" json:"slots,omitempty"`                      // STAGE: if not 0, its launcher deals them to this many nodes in blocks, whose sizes are only a guess
 	unknownFields protoimpl.UnknownFields
@@ -776,7 +779,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\vblame.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xe3\x06\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xf1\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -800,7 +803,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x06stages\x18\x8e\x01 \x03(\v2\f.kedge.StageR\x06stages\x12\x1c\n" +
 	"\tafter_run\x18\x90\x01 \x01(\tR\bafterRun\x12\x13\n" +
 	"\x04size\x18\x8f\x01 \x01(\rR\x04size\x12\x15\n" +
-	"\x05slots\x18\x91\x01 \x01(\rR\x05slots\"\xa2\x02\n" +
+	"\x05slots\x18\x91\x01 \x01(\rR\x05slots\"\xb0\x02\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -826,6 +829,7 @@ const file_operator_proto_rawDesc = "" +
 	"\tHAND_OVER\x10)\x12\t\n" +
 	"\x05FORGO\x10*\x12\r\n" +
 	"\tGIVE_BACK\x10+\x12\f\n" +
+	"\aABANDON\x10\xd2\x01\x12\f\n" +
 	"\aREQUEUE\x10\xc8\x01\"\x04\b\x16\x10\x16B\a\n" +
 	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"R\n" +
 	"\x05Stage\x12\x12\n" +

@@ -1348,13 +1348,14 @@ func (x *RunStatus) GetNewer() *Newer {
 	return nil
 }
 
-// Newer is a checkpoint that has come back since the run chose an older one. Only another launch can take it.
+// Newer is a checkpoint that has come back while the run restores an older one. Only another launch can take it.
 type Newer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Step          int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
 	GainMs        int64                  `protobuf:"varint,3,opt,name=gain_ms,json=gainMs,proto3" json:"gain_ms,omitempty"`               // how much sooner the job would reach its step, if a launch took no time
 	AskedAgoMs    int64                  `protobuf:"varint,4,opt,name=asked_ago_ms,json=askedAgoMs,proto3" json:"asked_ago_ms,omitempty"` // since the run asked for its state
+	Abandoned     bool                   `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                       // see Command.ABANDON
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,6 +1416,13 @@ func (x *Newer) GetAskedAgoMs() int64 {
 		return x.AskedAgoMs
 	}
 	return 0
+}
+
+func (x *Newer) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
 }
 
 type DrainStatus struct {
@@ -1967,13 +1975,14 @@ const file_status_proto_rawDesc = "" +
 	"\awaiting\x18( \x01(\bR\awaiting\x12\x1a\n" +
 	"\bprogress\x18) \x01(\x03R\bprogress\x12(\n" +
 	"\x10saves_since_stop\x18* \x01(\rR\x0esavesSinceStop\x12#\n" +
-	"\x05newer\x18\xd2\x01 \x01(\v2\f.kedge.NewerR\x05newer\"f\n" +
+	"\x05newer\x18\xd2\x01 \x01(\v2\f.kedge.NewerR\x05newer\"\x84\x01\n" +
 	"\x05Newer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x17\n" +
 	"\again_ms\x18\x03 \x01(\x03R\x06gainMs\x12 \n" +
 	"\fasked_ago_ms\x18\x04 \x01(\x03R\n" +
-	"askedAgoMs\"\xa4\x02\n" +
+	"askedAgoMs\x12\x1c\n" +
+	"\tabandoned\x18\x05 \x01(\bR\tabandoned\"\xa4\x02\n" +
 	"\vDrainStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +

@@ -10,16 +10,21 @@ import (
 // A relaunch takes the job's start-up again. Ending the launch is allowed half as long, and leastTeardown at least.
 const leastTeardown = 2 * time.Second
 
-// overtaken reports whether a relaunch would take a newer checkpoint that has come back, and get further sooner.
-// Each is tried once, so nodes that keep coming and going cannot hold the job up.
+// overtaken reports whether the job is to be launched again, for a newer checkpoint that has come back during its restore.
+// If that would get it further sooner, it first has the leader make sure that the restore never succeeds.
+// Each checkpoint is tried once, so nodes that keep coming and going cannot hold the job up.
 func overtaken(s *supervisor, run *pb.RunStatus) bool {
 	newer := run.GetNewer()
-	if newer == nil || newer.Id <= s.overtakenBy || s.pulse.left || s.Errand {
-		return false
+	if newer == nil || newer.Abandoned {
+		return newer != nil
 	}
 	startUp := max(0, s.Now.Sub(s.since)-time.Duration(newer.AskedAgoMs)*time.Millisecond)
 	cost := startUp + max(startUp/2, leastTeardown)
-	return time.Duration(newer.GainMs)*time.Millisecond > cost && !s.stop.due(s.Now.Add(cost), s.pulse.longest)
+	sooner := time.Duration(newer.GainMs)*time.Millisecond > cost && !s.stop.due(s.Now.Add(cost), s.pulse.longest)
+	if sooner && newer.Id > s.overtakenBy && !s.Errand {
+		s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_ABANDON, AfterRun: run.Id})
+	}
+	return false
 }
 
 // takeNewer ends the launch. That is nobody's failure.

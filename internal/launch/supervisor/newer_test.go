@@ -16,12 +16,14 @@ func TestTheJobIsLaunchedAgainForANewerCheckpointOnlyIfThatIsSooner(t *testing.T
 		newer := &pb.Newer{Id: 9, Step: 900, GainMs: gain.Milliseconds(), AskedAgoMs: time.Minute.Milliseconds()}
 		w.state.Run.Newer = newer
 		w.step(nil)
+		require.Zero(t, w.kills, "its restore may yet succeed")
+		w.step(nil)
 		w.step(nil)
 		require.Equal(t, launches, w.launches)
 		require.Zero(t, w.failures)
 
 		if launches > 1 { // its nodes have gone again, and come back again
-			w.state.Run.Newer = newer
+			newer.Abandoned, w.state.Run.Newer = false, newer
 			w.pass(time.Minute)
 			require.Equal(t, launches, w.launches)
 		}

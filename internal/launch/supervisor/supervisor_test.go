@@ -93,6 +93,8 @@ func (w *world) step(e *Exit) {
 			w.state.Run.Stop = true
 		case pb.Command_HAND_OVER:
 			w.recalls = append(w.recalls, c.From+" to "+c.To)
+		case pb.Command_ABANDON:
+			w.state.Run.Newer.Abandoned = true
 		case pb.Command_GIVE_UP:
 			w.forgone = c.AssumeDead
 		default:

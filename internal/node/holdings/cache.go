@@ -62,6 +62,16 @@ func (c *Cache) Find(id uint64) *Cached {
 	return nil
 }
 
+// only returns what the cache has of the bundle with that index, unless the node holds it.
+func (c *Cache) only(x *bundle.Index) *Cached {
+	if c.set.Get(x.ID) != nil {
+		return nil
+	} else if cached := c.Find(x.ID); cached != nil && cached.Index == x {
+		return cached
+	}
+	return nil
+}
+
 // follow gives up what the leader no longer names. The caller holds the board's lock.
 func (c *Cache) follow(named *pb.CachedCall) {
 	if named == nil {

@@ -169,7 +169,7 @@ func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (
 	// The peer gives up by then, and a disk that hangs must not keep the turn.
 	ctx, cancel := set.WhileDiskDelivers(ctx, 0, servePatience, ErrSlowDisk)
 	defer cancel()
-	if c := set.Cache.Find(id); c != nil && c.Index == x && set.Get(id) == nil {
+	if c := set.Cache.only(x); c != nil {
 		if p, release, err = set.sealed(ctx, c.Read, x, ref, raw); err != nil {
 			return p, nil, transfer.ErrMissing // whatever is wrong with a cache is no damage
 		}

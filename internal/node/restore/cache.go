@@ -55,8 +55,11 @@ func (r *Reader) cachedIndex(ctx context.Context, t *try) *bundle.Index {
 
 // ownCachePass is pass for this node's cache. It gives up on a disk that crawls.
 func (r *Reader) ownCachePass(ctx context.Context, o *Order) error {
+	if _, silent := r.known.silentCachers.Load(r.src.Name); silent || o.FromOthers || len(o.Refs) == 0 {
+		return nil
+	}
 	c := r.ownCache()
-	if _, silent := r.known.silentCachers.Load(r.src.Name); c == nil || silent || o.FromOthers {
+	if c == nil {
 		return nil
 	}
 	read, tier := r.turns(r.src.Name).Limit(c.Read), &r.tiers.memory

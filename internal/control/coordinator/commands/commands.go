@@ -258,6 +258,9 @@ func (d *Desk) start(r *request) (poll, error) {
 		return d.halt(command.Supervising)
 	case pb.Command_REQUEUE:
 		return d.requeue(command.From), nil
+	case pb.Command_ABANDON:
+		d.restores.Abandon(command)
+		return answer(&pb.Answer{}), nil
 	case pb.Command_STAGE:
 		return answer(&pb.Answer{}), d.restores.ReadAhead(command)
 	case pb.Command_HAND_OVER:

@@ -40,7 +40,7 @@ type Restores struct {
 	rounds   map[uint64]*round
 	restores term.Motion
 	ahead    readAhead
-	first    firstChoice
+	first    firstRestore
 	reachState
 }
 
@@ -53,7 +53,7 @@ func New(
 		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi,
 		runs: ru, tasks: ts, inspector: in, attempts: at,
 	}
-	rs.term.ForEachRun(func() { rs.rounds, rs.restores, rs.first = map[uint64]*round{}, term.Motion{}, firstChoice{} })
+	rs.term.ForEachRun(func() { rs.rounds, rs.restores, rs.first = map[uint64]*round{}, term.Motion{}, firstRestore{} })
 	return rs
 }
 
@@ -115,9 +115,7 @@ func (rs *Restores) Step(room Room) {
 		case choice.Id != 0:
 			rs.stepReshard(run, choice, &r.resharding)
 			rs.followRestore(r, t)
-			if r == rs.first.round {
-				rs.first.tally = t
-			}
+			rs.followFirst(number, r, t)
 			rs.watchRestore(run, choice, r, t, room)
 		}
 	}
@@ -231,7 +229,7 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 		}
 	}
 	r.chosen = rs.term.Now()
-	rs.noteFirstChoice(r)
+	rs.noteChoice(number, r)
 	rs.term.Log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
 	rs.confirmer.NeedConfirmation()
 }
@@ -298,9 +296,11 @@ func (rs *Restores) NothingToRestore(passed []*pb.Checkpoint) error {
 
 func (rs *Restores) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *tally, room Room) {
 	k := rs.cat.Find(choice.Id)
-	switch newer := rs.overtake(run, choice, t); {
-	case newer != nil && t.failure == nil:
-		rs.fail(choice, newer)
+	switch barred, verdict := rs.overtake(run, r, t); {
+	case barred && t.failure == nil:
+		if verdict != nil {
+			rs.fail(choice, verdict)
+		}
 		return
 	case t.failure != nil:
 		code := errcode.Code(t.failure.ErrorCode)
@@ -323,7 +323,6 @@ func (rs *Restores) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *ta
 		verdict := proto.CloneOf(choice)
 		verdict.Restored, verdict.Dropped = true, rs.droppedBlock(choice.Round)
 		rs.noteResharded(run, verdict)
-		rs.first.restored = term.Earliest(rs.first.restored, rs.term.Now())
 		rs.term.Log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
 		rs.term.Event(&pb.Event{Kind: "restore", Id: choice.Id, Step: choice.Step, Detail: verdict.Note, TookMs: rs.term.Since(r.asked).Milliseconds(), Tiers: t.tiers})
 		return
