@@ -15,12 +15,12 @@ import (
 // Plan says what a restore would do if the named nodes or domains were gone.
 func (rs *Restores) Plan(assumeDead []string) (*pb.RestorePlan, error) {
 	for _, name := range assumeDead {
-		if !slices.ContainsFunc(rs.fleet.All(), func(n *fleet.Node) bool { return n.Name() == name || n.Domain() == name }) {
+		if !slices.ContainsFunc(rs.fleet.All(), func(n *fleet.Node) bool { return n.In(name) }) {
 			return nil, errcode.New(errcode.Invalid, "no node or domain is called %q; `kedge status` lists them", name)
 		}
 	}
 	dead := func(n *fleet.Node) bool {
-		return slices.Contains(assumeDead, n.Name()) || slices.Contains(assumeDead, n.Domain())
+		return slices.ContainsFunc(assumeDead, n.In)
 	}
 	if fork := rs.Fork(); fork != "" {
 		return &pb.RestorePlan{Error: true, Reason: fork}, nil
