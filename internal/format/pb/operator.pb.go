@@ -49,6 +49,7 @@ const (
 	Command_FORGO     Command_Verb = 42  // donor from asks to be released as soon as nothing depends on it
 	Command_GIVE_BACK Command_Verb = 43  // from asks that its donors are kept
 	Command_ABANDON   Command_Verb = 210 // the restore of after_run must not succeed, if its status still has a newer checkpoint, since the sender is going to end it
+	Command_RELAUNCH  Command_Verb = 300 // asks `kedge run` to stop the job and launch it again
 	Command_REQUEUE   Command_Verb = 200 // the `kedge run` named in from will requeue its job, unless the status that answers has a halt; later halts fail
 )
 
@@ -77,6 +78,7 @@ var (
 		42:  "FORGO",
 		43:  "GIVE_BACK",
 		210: "ABANDON",
+		300: "RELAUNCH",
 		200: "REQUEUE",
 	}
 	Command_Verb_value = map[string]int32{
@@ -102,6 +104,7 @@ var (
 		"FORGO":            42,
 		"GIVE_BACK":        43,
 		"ABANDON":          210,
+		"RELAUNCH":         300,
 		"REQUEUE":          200,
 	}
 )
@@ -779,7 +782,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\vblame.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xf1\x06\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\x80\a\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -803,7 +806,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x06stages\x18\x8e\x01 \x03(\v2\f.kedge.StageR\x06stages\x12\x1c\n" +
 	"\tafter_run\x18\x90\x01 \x01(\tR\bafterRun\x12\x13\n" +
 	"\x04size\x18\x8f\x01 \x01(\rR\x04size\x12\x15\n" +
-	"\x05slots\x18\x91\x01 \x01(\rR\x05slots\"\xb0\x02\n" +
+	"\x05slots\x18\x91\x01 \x01(\rR\x05slots\"\xbf\x02\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -829,7 +832,8 @@ const file_operator_proto_rawDesc = "" +
 	"\tHAND_OVER\x10)\x12\t\n" +
 	"\x05FORGO\x10*\x12\r\n" +
 	"\tGIVE_BACK\x10+\x12\f\n" +
-	"\aABANDON\x10\xd2\x01\x12\f\n" +
+	"\aABANDON\x10\xd2\x01\x12\r\n" +
+	"\bRELAUNCH\x10\xac\x02\x12\f\n" +
 	"\aREQUEUE\x10\xc8\x01\"\x04\b\x16\x10\x16B\a\n" +
 	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"R\n" +
 	"\x05Stage\x12\x12\n" +

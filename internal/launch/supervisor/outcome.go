@@ -40,7 +40,7 @@ func (s *supervisor) settle() {
 	default:
 		s.doubtFinish()
 	}
-	if s.passOn() {
+	if s.launchAgain() || s.passOn() {
 		return
 	}
 	s.result.Launches, s.result.began = s.launches, facts.Newest(s.first).GetId()

@@ -37,6 +37,7 @@ type Result struct {
 	earlierHalt  *int64             // as in stopper
 	earlierHalts *uint64            // likewise
 	forHeir      bool               // it stopped only for a hand-over
+	again        bool               // or for a relaunch
 	last         *pb.Outcome        // of the job's last checkpoint call, if that was saved
 	lastKept     bool               // that checkpoint is durable, though the job was taken back from it
 	missed       []int64            // the steps of pins that were skipped

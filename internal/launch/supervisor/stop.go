@@ -44,6 +44,7 @@ type stopper struct {
 	reason  string // empty until a stop is due
 	requeue bool
 	forHeir bool // it has no other reason
+	again   bool // likewise, but it is to be launched again here
 	advised bool // the job may have seen the advice
 	since   time.Time
 	runID   string // at that time
@@ -81,12 +82,12 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 		s.lastID, s.script = run.LastId, s.watched || run.Id != s.runID
 	}
 	switch {
-	case s.reason != "" && !s.forHeir:
+	case s.reason != "" && !s.isProvisional():
 		return ""
 	case len(o.Signals) > 0:
 		// Schedulers warn of a time limit with SIGUSR1.
 		s.reason, s.requeue = fmt.Sprintf("got a signal (%v)", o.Signals[0]), o.Signals[0] == syscall.SIGUSR1
-	case run.GetStop() && !s.forHeir || halt != 0 && halt != *s.earlierHalt || o.Status != nil && o.Status.Halts > *s.earlierHalts:
+	case run.GetStop() && !s.isProvisional() || halt != 0 && halt != *s.earlierHalt || o.Status != nil && o.Status.Halts > *s.earlierHalts:
 		s.reason, s.requeue = haltReason, false
 	case s.due(o.Now, step):
 		s.reason = fmt.Sprintf("the deadline is in %v", s.deadline.Sub(o.Now).Round(time.Second))
@@ -102,15 +103,15 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 		s.requeue = true
 	case s.heir != "" && !s.forHeir:
 		s.begin(o.Now, run)
-		s.reason, s.requeue, s.forHeir = s.heir+" is ready to take over", true, true
+		s.reason, s.requeue, s.forHeir, s.again = s.heir+" is ready to take over", true, true, false
 		return s.reason
 	default:
 		return ""
 	}
-	if !s.forHeir { // or else the stop goes on, for its new reason
+	if !s.isProvisional() { // or else the stop goes on, for its new reason
 		s.begin(o.Now, run)
 	}
-	s.forHeir = false
+	s.forHeir, s.again = false, false
 	return s.reason
 }
 
@@ -118,10 +119,13 @@ func (s *stopper) begin(now time.Time, run *pb.RunStatus) {
 	s.since, s.runID, s.lastID, s.script = now, run.GetId(), run.GetLastId(), false
 }
 
-// callOff ends a stop that was only for a hand-over.
+// isProvisional reports whether the stop gives way to any other reason.
+func (s *stopper) isProvisional() bool { return s.forHeir || s.again }
+
+// callOff ends such a stop.
 func (s *stopper) callOff() {
-	if s.forHeir {
-		s.reason, s.requeue, s.forHeir, s.advised = "", false, false, false
+	if s.isProvisional() {
+		s.reason, s.requeue, s.forHeir, s.again, s.advised = "", false, false, false, false
 	}
 }
 
@@ -214,7 +218,7 @@ func (s *stopper) overdue(o Observation, run *pb.RunStatus, stuck bool) string {
 }
 
 func (s *stopper) result() Result {
-	return Result{Outcome: Stopped, Reason: s.reason, Requeue: s.requeue, Halted: s.reason == haltReason, forHeir: s.forHeir}
+	return Result{Outcome: Stopped, Reason: s.reason, Requeue: s.requeue, Halted: s.reason == haltReason, forHeir: s.forHeir, again: s.again}
 }
 
 // left returns for how long the job may yet compute, or 0 if it has no deadline.

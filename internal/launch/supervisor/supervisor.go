@@ -43,6 +43,7 @@ type supervisor struct {
 	custody  custody
 	ahead    readAhead
 	court    court
+	requests relaunchRequests
 	launches int
 	forming  time.Duration // for how long its own agents did not serve or had not all joined, before the first launch
 
@@ -108,6 +109,9 @@ func (s *supervisor) Decide(o Observation) Decision {
 	s.stop.heir = s.stopFor()
 	if reason := s.stop.update(o, s.run(), s.pulse.longest); reason != "" {
 		s.say("halt", "stopping: %s", reason)
+	}
+	if why := s.requests.take(s.Status); why != "" && s.phase == running && !s.Errand {
+		s.stop.stopForRelaunch(s.Now, s.run(), why, &s.out)
 	}
 	s.summon()
 	// One observation can take the job from a failure to its relaunch.

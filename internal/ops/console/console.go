@@ -87,7 +87,7 @@ func (c *Console) limit(ctx context.Context) (context.Context, context.CancelFun
 func (c *Console) do(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
-	if command.Verb == pb.Command_HALT || command.Verb == pb.Command_CLEAN {
+	if command.Verb == pb.Command_HALT || command.Verb == pb.Command_RELAUNCH || command.Verb == pb.Command_CLEAN {
 		return c.client.Change(ctx, command)
 	}
 	return c.client.Do(ctx, command)

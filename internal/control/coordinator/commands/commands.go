@@ -61,6 +61,7 @@ type Desk struct {
 	blames          []*pb.Blame // likewise
 	haltUnixMs      int64
 	heardHaltUnixMs int64
+	relaunchUnixMs  int64
 	requeuer        string // the `kedge run` that has had its last look for a halt, until another comes
 }
 
@@ -76,6 +77,7 @@ func New(
 	for _, e := range d.cat.Events {
 		d.heedHalt(e)
 		d.heedRequeue(e)
+		d.heedRelaunch(e)
 	}
 	return d
 }
@@ -147,6 +149,7 @@ func (d *Desk) awaitsRecord(r *request, k *pb.Checkpoint) bool {
 func (d *Desk) fullStatus(brief bool) *pb.Status {
 	s := d.reporter.Status(brief)
 	s.HaltUnixMs, s.HeardHaltUnixMs, s.Halts = d.haltUnixMs, d.heardHaltUnixMs, d.cat.Next.Halts
+	s.RelaunchUnixMs = d.relaunchUnixMs
 	if n := len(s.Checkpoints); n > 0 && s.Checkpoints[n-1].State != pb.StateLost {
 		r := d.cat.Find(s.Checkpoints[n-1].Id).GetRecord()
 		s.NewestCall = &pb.LastCall{Run: r.GetRunId(), Seq: r.GetSeq()}
@@ -254,6 +257,8 @@ func (d *Desk) start(r *request) (poll, error) {
 		return d.clean(r), nil
 	case pb.Command_VERIFY:
 		return d.verify(r)
+	case pb.Command_RELAUNCH:
+		return d.relaunch()
 	case pb.Command_HALT:
 		return d.halt(command.Supervising)
 	case pb.Command_REQUEUE:
