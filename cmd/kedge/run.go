@@ -72,6 +72,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.StringVar(&o.LocalDir, "dir", "", "run on the local cluster in this directory")
 	f.IntVar(&o.Spares, "spares", 0, "nodes to keep free, to replace dead ones")
 	f.IntVar(&o.Ranks, "ranks", 0, "number of ranks (default: from the launcher's -n, Slurm or the checkpoints, or one a node)")
+	f.IntSliceVar(&o.Sizes, "sizes", nil, "the numbers of ranks that COMMAND can run on, such as 1024,960,896; with no spare left, it goes on with the largest that fits")
 	f.BoolVar(&o.Launcher, "launcher", false, "COMMAND starts the ranks itself, as a script around mpirun does")
 	addEnsembleFlags(f, &o.Ensemble)
 	addWatchFlags(f, &o.Watch)

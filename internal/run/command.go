@@ -23,7 +23,7 @@ func (c *Config) isErrand() bool { return slices.Contains(errands, c.verb) }
 
 // keepToErrand drops the settings that are meant for the model, since a file or the environment gives them to an errand too.
 func (c *Config) keepToErrand() {
-	c.Watch, c.FallBack, c.HangAfter = watched.Patterns{}, 0, 0
+	c.Watch, c.FallBack, c.HangAfter, c.Sizes = watched.Patterns{}, 0, 0, nil
 	c.Clean, c.Requeue, c.Chain, c.TakeOver = c.Clean && c.TypedClean, false, false, false
 }
 

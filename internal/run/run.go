@@ -45,6 +45,7 @@ type Config struct {
 	Launcher  bool // Command starts the ranks itself; implied for mpirun, mpiexec and srun
 	Ranks     int  // 0: from the launcher's arguments, Slurm or the checkpoints, or one a node
 	Spares    int
+	Sizes     []int // the numbers of ranks that the program can run on; none: it keeps its own
 	Ensemble  Ensemble
 	Rehearsal bool             // which must not leave this machine by a remote shell
 	Watch     watched.Patterns // the files of a program that does not call Kedge
@@ -188,7 +189,7 @@ func (c *Config) complete() (err error) {
 	case c.Requeue && !c.inSlurm():
 		return errcode.New(errcode.Invalid, "--requeue works only in a Slurm batch job")
 	}
-	if err := cmp.Or(c.checkChange(), c.Watch.Check(), process.FindProgram(c.Command[0])); err != nil {
+	if err := cmp.Or(c.checkChange(), checkSizes(c), c.Watch.Check(), process.FindProgram(c.Command[0])); err != nil {
 		return err
 	}
 	if !c.watching() {
@@ -217,6 +218,6 @@ func (c *Config) complete() (err error) {
 
 func (c *Config) supervision() supervisor.Config {
 	return supervisor.Config{Program: c.Command[0], Watched: c.watching(), Spares: c.ownSpares(), MaxFailures: c.MaxFailures, FallBack: c.FallBack,
-		NoRetry: c.NoRetry, NodeWait: c.NodeWait, HangAfter: c.HangAfter, StopWait: c.StopWait, Deadline: c.Deadline,
+		NoRetry: c.NoRetry, Sizes: c.Sizes, NodeWait: c.NodeWait, HangAfter: c.HangAfter, StopWait: c.StopWait, Deadline: c.Deadline,
 		SameNodes: c.SameNodes, Chain: c.Chain, ChainAhead: c.ChainAhead, Lenient: hidesFailures(c.Command), Errand: c.isErrand()}
 }

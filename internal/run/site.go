@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"os"
@@ -95,7 +96,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 			emit(Event{Kind: "halt", Text: "the Slurm job's end is not known, and --deadline can give it: " + unknown.Error()})
 		}
 	}
-	if err == nil {
+	if err = cmp.Or(err, checkShape(s)); err == nil {
 		s.outputs, err = s.keepOutputs()
 	}
 	s.shape.Ordered, s.shape.Direct, s.shape.Scheduled = s.shape.Ordered || s.needsOrder(), s.launcher > mpi.Script, s.slurm != nil

@@ -79,7 +79,7 @@ func (s *site) overShell() bool { return s.local == nil && len(s.Shell) > 0 }
 
 func (s *site) startProgram(p supervisor.Plan, env []string) (*process.Job, error) {
 	s.step = s.slurm.NewStep(s.launcher == mpi.Script)
-	s.origin = s.originReader(p)
+	s.origin = originReader(s, p)
 	step, origin := s.step, s.origin
 	explain := func(e supervisor.Exit) supervisor.Exit { return origin.Explain(step.Explain(e)) }
 	j := process.New(process.Options{Gentle: s.launcher != mpi.None, Orphaned: s.slurm.Adopter(), Explain: explain})
@@ -103,7 +103,7 @@ func (s *site) startProgram(p supervisor.Plan, env []string) (*process.Job, erro
 }
 
 // originReader returns nil if the launcher's messages are not to be read. A script's ranks may not print into a pipe if it has outputs.
-func (s *site) originReader(p supervisor.Plan) *mpi.OriginReader {
+func originReader(s *site, p supervisor.Plan) *mpi.OriginReader {
 	plainOnly := s.launcher == mpi.Script && len(s.Watch.Output) > 0
 	if !p.Suspicious || s.launcher == mpi.None || plainOnly {
 		return nil
@@ -187,12 +187,14 @@ func (s *site) onNode(node *pb.Hello, env, argv []string) (cmd *exec.Cmd, start 
 }
 
 func (s *site) startLauncher(j *process.Job, p supervisor.Plan, env []string) error {
-	args := s.Command[1:]
+	args, err := launcherArgs(s, len(p.ByRank()))
+	if err != nil {
+		return err
+	}
 	if s.launcher > mpi.Script && s.slurm == nil || s.launcher >= mpi.Mpirun {
 		args = s.launcher.Counted(args, len(p.ByRank()))
 	}
 	env = slices.Concat(env, outputs.LauncherEnv(s.launcher, args, slices.Concat(os.Environ(), env)))
-	var err error
 	if s.local != nil {
 		env, err = s.placeLocally(p, env)
 	} else {

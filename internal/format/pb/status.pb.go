@@ -78,6 +78,8 @@ type Status struct {
 	UnsupervisedMs  int64                  `protobuf:"varint,200,opt,name=unsupervised_ms,json=unsupervisedMs,proto3" json:"unsupervised_ms,omitempty"`        // since a `kedge run` last asked for the status, or since this leader began
 	FailuresInARow  uint32                 `protobuf:"varint,201,opt,name=failures_in_a_row,json=failuresInARow,proto3" json:"failures_in_a_row,omitempty"`    // as in Launcher
 	Blames          []*Blame               `protobuf:"bytes,300,rep,name=blames,proto3" json:"blames,omitempty"`                                               // likewise
+	BoundSize       uint32                 `protobuf:"varint,302,opt,name=bound_size,json=boundSize,proto3" json:"bound_size,omitempty"`                       // the only number of ranks that can go on with the saved job; 0 if any can
+	Undescribed     string                 `protobuf:"bytes,303,opt,name=undescribed,proto3" json:"undescribed,omitempty"`                                     // as in Orders
 	RelaunchUnixMs  int64                  `protobuf:"varint,301,opt,name=relaunch_unix_ms,json=relaunchUnixMs,proto3" json:"relaunch_unix_ms,omitempty"`      // when a leader of this epoch last took a RELAUNCH
 	StartBarred     string                 `protobuf:"bytes,202,opt,name=start_barred,json=startBarred,proto3" json:"start_barred,omitempty"`                  // why the next agents would refuse to start; added by the command that asked
 	unknownFields   protoimpl.UnknownFields
@@ -483,6 +485,20 @@ func (x *Status) GetBlames() []*Blame {
 		return x.Blames
 	}
 	return nil
+}
+
+func (x *Status) GetBoundSize() uint32 {
+	if x != nil {
+		return x.BoundSize
+	}
+	return 0
+}
+
+func (x *Status) GetUndescribed() string {
+	if x != nil {
+		return x.Undescribed
+	}
+	return ""
 }
 
 func (x *Status) GetRelaunchUnixMs() int64 {
@@ -1813,7 +1829,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\x8d\x10\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xd0\x10\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1885,7 +1901,10 @@ const file_status_proto_rawDesc = "" +
 	"\rmissed_donors\x18\x95\x01 \x03(\tR\fmissedDonors\x12(\n" +
 	"\x0funsupervised_ms\x18\xc8\x01 \x01(\x03R\x0eunsupervisedMs\x12*\n" +
 	"\x11failures_in_a_row\x18\xc9\x01 \x01(\rR\x0efailuresInARow\x12%\n" +
-	"\x06blames\x18\xac\x02 \x03(\v2\f.kedge.BlameR\x06blames\x12)\n" +
+	"\x06blames\x18\xac\x02 \x03(\v2\f.kedge.BlameR\x06blames\x12\x1e\n" +
+	"\n" +
+	"bound_size\x18\xae\x02 \x01(\rR\tboundSize\x12!\n" +
+	"\vundescribed\x18\xaf\x02 \x01(\tR\vundescribed\x12)\n" +
 	"\x10relaunch_unix_ms\x18\xad\x02 \x01(\x03R\x0erelaunchUnixMs\x12\"\n" +
 	"\fstart_barred\x18\xca\x01 \x01(\tR\vstartBarredB\x0e\n" +
 	"\f_memory_modeB\x13\n" +

@@ -55,15 +55,15 @@ func ModeOptions(mode string) (client.Options, client.Flags) {
 	return client.Options{}, 0
 }
 
-func openKedge(cfg Config, fields []Field, rank, size int) (keeper, error) {
+func openKedge(cfg Config, m *Model, rank, size int) (keeper, error) {
 	options, flags := ModeOptions(cfg.Mode)
 	options.Rank, options.Size = rank, size
 	c, err := client.Open(options)
 	if err != nil {
 		return nil, err
 	}
-	for _, field := range fields {
-		if err := c.Protect(field.Name, field.Data); err != nil {
+	for _, field := range m.Fields() {
+		if err := c.ProtectBlock(field.Name, field.values, m.block()); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
 	}

@@ -40,6 +40,8 @@ const (
 type Field struct {
 	Name string
 	Data []byte
+
+	values []float64 // the same memory
 }
 
 // Model is one rank's strip.
@@ -93,7 +95,13 @@ func NewModel(g Grid, rank, size int) (*Model, error) {
 
 // Fields returns the state.
 func (m *Model) Fields() []Field {
-	return []Field{{elevation, client.Bytes(m.eta)}, {eastward, client.Bytes(m.u)}, {northward, client.Bytes(m.v)}}
+	return []Field{{elevation, client.Bytes(m.eta), m.eta}, {eastward, client.Bytes(m.u), m.u}, {northward, client.Bytes(m.v), m.v}}
+}
+
+// block says where the strip lies in each field of the whole ocean.
+func (m *Model) block() client.Block {
+	width := int64(m.grid.Width)
+	return client.Block{Shape: []int64{int64(m.rows), width}, GlobalShape: []int64{int64(m.grid.Height), width}, Offset: []int64{int64(m.first), 0}}
 }
 
 func (m *Model) row(field []float64, j int) []float64 {

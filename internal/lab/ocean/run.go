@@ -103,7 +103,7 @@ func (r *runner) run(ctx context.Context, abort func(error)) (err error) {
 	case Files:
 		r.keeper, err = openFiles(ctx, r.model.Fields(), r.peers, r.rank)
 	default:
-		r.keeper, err = openKedge(r.cfg, r.model.Fields(), r.rank, r.size)
+		r.keeper, err = openKedge(r.cfg, r.model, r.rank, r.size)
 	}
 	if err != nil {
 		return err

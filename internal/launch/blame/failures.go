@@ -215,5 +215,9 @@ func (j *Judge) Stranded() string {
 	return j.loop.stranded.Node
 }
 
-// EvictStranded leaves that node's trial to the next allocation.
-func (j *Judge) EvictStranded() { j.try(j.loop.stranded) }
+// EvictStranded evicts that node all the same, for a job that will go on with fewer nodes, or in another allocation.
+func (j *Judge) EvictStranded() {
+	d := j.loop.stranded
+	j.loop.tried, j.loop.stranded = append(j.loop.tried, int(d.Slot)), nil
+	j.try(d)
+}

@@ -163,6 +163,9 @@ func (a *Allocation) Dealing() mpi.Dealing { return a.dealing }
 
 // Place returns the arguments and variables with which the job's srun starts its ranks on hosts. It writes their lists in dir.
 func (a *Allocation) Place(hosts []string, dir string) (args, env []string, err error) {
+	if len(a.parts) == 1 { // a job with --sizes may have fewer than it began with
+		a.parts[0].ranks, a.parts[0].nodes = len(hosts), len(mpi.Nodes(hosts))
+	}
 	first := 0
 	for _, p := range a.parts {
 		a.step.hosts, first = append(a.step.hosts, hosts[first]), first+p.ranks

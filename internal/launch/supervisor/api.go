@@ -28,7 +28,7 @@ type Config struct {
 	Program                       string // the first word of the command
 	Watched                       bool   // the job has one rank in each slot, its watcher
 	Spares, MaxFailures, FallBack int
-	NoRetry                       []int
+	NoRetry, Sizes                []int
 	NodeWait, HangAfter, StopWait time.Duration
 	Deadline                      time.Time
 	SameNodes, Chain              bool

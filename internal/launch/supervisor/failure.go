@@ -149,6 +149,11 @@ func (s *supervisor) fail(cause string, crash bool) {
 	if crash {
 		s.court.accuse(s.evidence().crash(s.failed), !progress)
 	}
+	// Ranks that are divided anew cannot be followed, so a job shrinks only for a node that it cannot get past.
+	if crash && !progress && s.court.Stranded() != "" && s.sizer.couldDoWithout(s.Status) {
+		s.court.EvictStranded()
+		s.court.announce()
+	}
 	if s.stop.reason != "" || s.crashes-s.court.Forgiven() < s.MaxFailures && max(s.failures, s.repeats) < nodeFailureFactor*s.MaxFailures {
 		s.enter(placing)
 		return

@@ -22,6 +22,7 @@ type layout struct {
 	Shape
 	spares  int
 	watched bool
+	largest int  // of the job's declared sizes, which comes before that of its checkpoints; 0 if it has none
 	given   bool // Ranks is, and does not follow the checkpoints
 
 	slots        []string
@@ -94,7 +95,7 @@ func (l *layout) choose(status *pb.Status) error {
 		return TooManySpares(l.spares, len(pool))
 	}
 	if l.Counts == nil {
-		l.Ranks = cmp.Or(l.Ranks, int(facts.LastSaved(status).GetSize()), working)
+		l.Ranks = cmp.Or(l.Ranks, l.largest, int(facts.LastSaved(status).GetSize()), working)
 		l.Counts = topology.Spread(l.Ranks, min(working, l.Ranks))
 	}
 	if l.slots = l.SlotNames(); l.slots == nil {

@@ -55,6 +55,7 @@ func (s *supervisor) narrate() {
 		return
 	}
 	s.narrateResume()
+	s.sizer.warn(s.Status, &s.out)
 	s.narrator.narrateDraining(s.Now, s.Status, &s.out)
 	s.narrator.narratePins(s.Status, &s.out)
 	s.narrator.narrateDisks(s.Status, &s.out)

@@ -63,7 +63,7 @@ func (r Result) String() string {
 // Event is a step that Run took.
 type Event struct {
 	Time time.Time
-	// One of agents, launch, resume, saving, failure, rollback, spare, evict, blame, clear, wait, watch, halt, hand-over, drain and requeue.
+	// One of agents, launch, resume, saving, failure, rollback, spare, evict, blame, clear, resize, wait, watch, halt, hand-over, drain and requeue.
 	Kind  string
 	Text  string
 	Run   string   // of a launch

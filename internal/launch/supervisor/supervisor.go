@@ -43,6 +43,7 @@ type supervisor struct {
 	custody  custody
 	ahead    readAhead
 	court    court
+	sizer    sizer
 	requests relaunchRequests
 	launches int
 	forming  time.Duration // for how long its own agents did not serve or had not all joined, before the first launch
@@ -82,6 +83,9 @@ func newSupervisor(c Config, shape Shape, name string, now time.Time) *superviso
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.Watched, sameNodes: c.SameNodes},
 	}
 	s.court = court{Judge: blame.New(c.Blames, now), layout: &s.layout, seen: &s.Observation, out: &s.out}
+	if s.sizer = (sizer{layout: &s.layout, declared: c.Sizes}); len(c.Sizes) > 0 {
+		s.layout.largest = slices.Max(c.Sizes)
+	}
 	return s
 }
 
@@ -267,6 +271,8 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if sickness := s.layout.sickness(s.Status); sickness != "" && !s.pulse.left {
 		s.out.Kill = true
 		s.fail(sickness, false)
+	} else if why := s.sizer.growth(s.Now, s.Status, s.stop.left(s.Now), s.startUp.cost()); why != "" && facts.Progressed(s.before, s.Status) && !s.pulse.left {
+		s.stop.stopForRelaunch(s.Now, run, why, &s.out)
 	} else if sickness == "" && s.Nodes == nil { // a member of an ensemble may yet get spares
 		s.narrateSickness()
 	}
@@ -324,10 +330,15 @@ func (s *supervisor) fill() string {
 		}
 		if s.out.Err = cmp.Or(checkDisks(s.Config, s.Status), s.layout.choose(s.Status)); s.out.Err != nil {
 			return ""
+		} else if s.out.Err = s.sizer.begin(); s.out.Err != nil {
+			return ""
 		}
 		s.court.recallEvictions()
 	}
 	s.mourn()
+	if s.sizer.resize(s.Status, s.NodeWait, &s.out) {
+		s.ahead.welcome(s.layout.slots...)
+	}
 	swaps, moved := s.layout.replace(s.Status, s.RanksMustStay)
 	for _, swap := range swaps {
 		s.say("spare", "%s takes the place of %s", swap.spare, swap.gone)

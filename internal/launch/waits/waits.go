@@ -64,6 +64,8 @@ const (
 const (
 	// JoinWait is how long after the last agent joined the job starts without the rest.
 	JoinWait = 30 * time.Second
+	// ShrinkWait lets an agent be started again, before a job changes its size for the loss or the return of a node.
+	ShrinkWait = 5 * time.Second
 	// FirstRevival is how long an agent is down before it is started again: a live one dials back sooner.
 	FirstRevival = 2 * time.Second
 	// LastRevival is the most between tries, so that a node that returns is soon used.

@@ -77,12 +77,12 @@ int main(int argc, char **argv) {
   long sum = 0, extra = 0;
   MUST(kedge_open(&k, &(kedge_options_t){.job = "ailing"}) == KEDGE_OK);
   meet(0);
-  MUST(kedge_protect(k, "sum", &sum, sizeof sum) == KEDGE_OK);
+  MUST(kedge_protect_same(k, "sum", &sum, "i8", 1, (int64_t[]){1}, KEDGE_ORDER_C) == KEDGE_OK);
   if (argc > 1) MUST(kedge_protect(k, argv[1], &extra, sizeof extra) == KEDGE_OK);
   MUST(kedge_restore(k, &from) >= 0);
   long step = from.step;
   if (sum != step * (step + 1) / 2) abort();
-  if (!rank) printf("from step %ld\n", step);
+  if (!rank) printf("from step %ld with %d ranks\n", step, size);
   for (long last = 0; !last;) {
     if (has("crash")) raise(SIGBUS);
     while (has("hang")) raise(SIGSTOP);

@@ -132,6 +132,9 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 	if k, _ := rp.cat.Choose(rp.copies.Whole); k != nil && rp.confirmer.Visible(k) {
 		s.Survival = copies.Survival(rp.copies, k)
 	}
+	if saved := rp.runs.SavedJob(); saved.Job != "" {
+		s.BoundSize, s.Undescribed = saved.Size, saved.Undescribed
+	}
 	s.MissedPins, s.FencedRuns = rp.attempts.MissedPins(), rp.runs.FencedRuns()
 	if !brief {
 		s.Events = slices.Clone(rp.cat.Events)
