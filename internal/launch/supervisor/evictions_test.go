@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/control/health/healthtest"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/blame"
 	"halyard.example/kedge/internal/launch/facts"
@@ -61,7 +62,7 @@ func newWard(seed, spares int, stored []*pb.Blame) *ward {
 func (w *ward) age() time.Duration { return w.now.Sub(start) }
 
 func (w *ward) look(e *Exit) {
-	d := w.s.Decide(Observation{Now: w.now, Exit: e, Status: proto.CloneOf(w.state)})
+	d := w.s.Decide(Observation{Now: w.now, Exit: e, Status: healthtest.Marked(proto.CloneOf(w.state))})
 	w.events, w.result = append(w.events, d.Events...), cmp.Or(w.result, d.Result)
 	if d.Kill {
 		w.end()
@@ -157,7 +158,7 @@ func (w *ward) compute() {
 	}
 	all := w.state.Checkpoints
 	id := facts.LastID(w.state) + 1
-	w.state.Checkpoints = append(all[max(0, len(all)-1):], &pb.CheckpointInfo{Id: id, Step: w.step, State: "saved", TakenUnixMs: w.now.UnixMilli()})
+	w.state.Checkpoints = append(all[max(0, len(all)-1):], &pb.CheckpointInfo{Id: id, Step: w.step, State: pb.StateSaved, TakenUnixMs: w.now.UnixMilli()})
 	w.state.Run.LastId = id
 	w.look(nil)
 	if w.plan != nil && w.s.court.exam.open {
