@@ -137,7 +137,10 @@ A model judged each status from the entry's opening, the later entries, the manu
 | Entry | Status |
 |---|---|
 | [A restore is a pipeline](restore.md) | Stands |
+| [Only the leader says what a restore would take](the-leader-marks-the-choice.md) | Stands |
 | [Reading ahead](reading-ahead.md) | Stands |
+| [A cache of the newest durable checkpoint](a-cache-of-the-durable-checkpoint.md) | Stands |
+| [A newer checkpoint that comes back](newer-checkpoints-that-come-back.md) | Stands |
 | [Remembering what a run passed over](passing-over.md) | Stands |
 | [A rollback takes effect once, and as a whole](rollback-once.md) | Stands |
 | [A rollback drains its source first](rollback-drains-first.md) | Stands |

@@ -40,8 +40,8 @@ type CheckpointInfo struct {
 	Bundles            uint32                 `protobuf:"varint,12,opt,name=bundles,proto3" json:"bundles,omitempty"`
 	BundlesShort       uint32                 `protobuf:"varint,13,opt,name=bundles_short,json=bundlesShort,proto3" json:"bundles_short,omitempty"`                   // with live copies in fewer domains than wanted; 0 if only the store is meant to hold it
 	BundlesUnreachable uint32                 `protobuf:"varint,14,opt,name=bundles_unreachable,json=bundlesUnreachable,proto3" json:"bundles_unreachable,omitempty"` // with no live copy and none in the store
-	Candidate          bool                   `protobuf:"varint,210,opt,name=candidate,proto3" json:"candidate,omitempty"`                                            // a restore may take it, once it is whole; only a leader sets this
-	Whole              bool                   `protobuf:"varint,211,opt,name=whole,proto3" json:"whole,omitempty"`                                                    // every bundle can be read now; only a leader sets this
+	Candidate          bool                   `protobuf:"varint,210,opt,name=candidate,proto3" json:"candidate,omitempty"`                                            // a restore may take it, once it is whole
+	Whole              bool                   `protobuf:"varint,211,opt,name=whole,proto3" json:"whole,omitempty"`                                                    // every bundle can be read now
 	BundlesUnsynced    uint32                 `protobuf:"varint,150,opt,name=bundles_unsynced,json=bundlesUnsynced,proto3" json:"bundles_unsynced,omitempty"`         // with a live copy that has yet to reach its node's disk
 	PinNote            string                 `protobuf:"bytes,15,opt,name=pin_note,json=pinNote,proto3" json:"pin_note,omitempty"`
 	Label              string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`

@@ -1670,7 +1670,7 @@ type Event struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	UnixMs int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// One of epoch, run, saved, skipped, drain, durable, lost, found, restore, restore-failed,
+	// One of epoch, run, saved, skipped, drain, durable, lost, found, restore, restore-failed, fall-back, overtaken,
 	// node-down, node-up, sick, well, store-down, store-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, relaunch, requeue, blow-up, keep.
 	Kind          string     `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Id            uint64     `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`

@@ -74,11 +74,6 @@ func newOutage(t *testing.T, seed uint64) *outage {
 		}
 	})
 	o := &outage{world: w, t: t, seed: seed}
-	t.Cleanup(func() {
-		for _, n := range w.nodes {
-			w.kill(n)
-		}
-	})
 	stepUntil(o, "a durable checkpoint that has left the nodes", func() bool {
 		o.durable = w.fact(w.ledger().Floor)
 		return o.durable != nil && !slices.ContainsFunc(o.durable.call.bundles, w.heldGood)
@@ -92,6 +87,17 @@ func newOutage(t *testing.T, seed uint64) *outage {
 		}
 	}
 	return o
+}
+
+// eachOutage ends each world before the next. One that was left standing would find its store's calls hung, by the real clock.
+func eachOutage(t *testing.T, seeds uint64, play func(o *outage, seed uint64)) {
+	for seed := range seeds {
+		o := newOutage(t, seed)
+		play(o, seed)
+		for _, n := range o.nodes {
+			o.kill(n)
+		}
+	}
 }
 
 func stepUntil(o *outage, what string, done func() bool) {
@@ -133,8 +139,7 @@ func resumedRun(o *outage) *run {
 func TestAThirdOfTheNodesAreLostAndOnlyTheirShareIsReadFromTheStore(t *testing.T) {
 	t.Parallel()
 	fallBacks := 0
-	for seed := range uint64(12) {
-		o := newOutage(t, seed)
+	eachOutage(t, 12, func(o *outage, seed uint64) {
 		cutThird(o, seed%2 == 0, o.victims...)
 		o.storeReads = nil
 		if seed%3 == 0 { // and another during the restore
@@ -156,15 +161,14 @@ func TestAThirdOfTheNodesAreLostAndOnlyTheirShareIsReadFromTheStore(t *testing.T
 				require.False(t, o.node(name).up, "seed %d read a bundle from the store, though %s was well", seed, name)
 			}
 		}
-	}
+	})
 	require.Greater(t, fallBacks, 5)
 }
 
 func TestAThirdOfTheNodesComeBackWhileTheStoreIsRead(t *testing.T) {
 	t.Parallel()
 	overtaken, told := 0, 0
-	for seed := range uint64(24) {
-		o := newOutage(t, seed)
+	eachOutage(t, 24, func(o *outage, seed uint64) {
 		for _, n := range o.nodes {
 			clear(n.cached)
 		}
@@ -175,7 +179,7 @@ func TestAThirdOfTheNodesComeBackWhileTheStoreIsRead(t *testing.T) {
 			return r != nil || o.runs[len(o.runs)-1].base != 0 && !o.runs[len(o.runs)-1].broken
 		})
 		if r == nil || r.parts[0].choice.Id != o.durable.id {
-			continue
+			return
 		}
 		o.slowReads = true
 		for _, n := range o.victims {
@@ -194,7 +198,7 @@ func TestAThirdOfTheNodesComeBackWhileTheStoreIsRead(t *testing.T) {
 			require.Greater(t, resumed.base, o.durable.id, "seed %d", seed)
 		}
 		require.Empty(t, o.violation, "seed %d", seed)
-	}
+	})
 	require.Greater(t, overtaken, 2)
 	require.Positive(t, told)
 }

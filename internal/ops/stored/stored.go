@@ -101,6 +101,8 @@ func Read(ctx context.Context, st store.Store) (Listing, error) {
 	cat := catalog.New(entry, manifests)
 	kept := cat.Policy().InStore((*pb.Checkpoint).Durable)
 	for _, k := range all {
+		k.Info.Whole = k.Info.State == pb.StateDurable
+		k.Info.Candidate = k.Info.Whole && catalog.Candidate(cat.Find(k.Info.Id), entry.Floor)
 		if k.Info.BlowUps = cat.BlowUps(cat.Find(k.Info.Id).Record); entry.KeepRule != "" {
 			k.Info.KeptFor = kept.Why(k.Info.Id)
 		}
@@ -155,6 +157,7 @@ func Confirm(ctx context.Context, st store.Store, all []*Checkpoint) ([]*Checkpo
 			return nil, ctx.Err()
 		} else if err == nil && len(missing) > 0 { // as for a leader, a directory that cannot be read proves nothing
 			k.Info.State, k.Info.BundlesUnreachable, lacking = pb.StateLost, uint32(len(missing)), append(lacking, k)
+			k.Info.Candidate, k.Info.Whole = false, false
 		}
 	}
 	if len(lacking) == 0 {
