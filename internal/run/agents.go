@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
@@ -33,7 +35,7 @@ func (c *Config) shellAgents(hosts, argv []string) ([]tethered, error) {
 		if err != nil {
 			return nil, err
 		}
-		commands = append(commands, tethered{cmd, beatOn(rope), []string{host}})
+		commands = append(commands, tethered{Cmd: cmd, rope: beatOn(rope), hosts: []string{host}})
 	}
 	return commands, nil
 }
@@ -50,6 +52,9 @@ type agents struct {
 	running  map[*exec.Cmd]tethered
 	revivals map[string]revival
 	spares   map[string]*reserve // the hosts that an ensemble has given later
+	stepped  *stepRevivals       // nil unless sruns start them
+	stopped  bool
+	ran      atomic.Bool // some agent has got as far as to say something
 }
 
 type revival struct {
@@ -85,7 +90,14 @@ func (a *agents) start(hosts []string) error {
 			return errcode.New(errcode.Invalid, "start the agents: %w", err)
 		}
 		a.running[t.Cmd] = t
-		a.ended.Go(func() { a.relay(log, t.rope, from) })
+		if t.step != nil {
+			a.stepped = a.stepped.began(t)
+		}
+		relayed := make(chan struct{})
+		a.ended.Go(func() {
+			defer close(relayed)
+			a.relay(log, t, from)
+		})
 		a.ended.Go(func() {
 			// The leader sees the agent go. It has said why, unless the Go runtime found no memory.
 			if err := t.Wait(); err != nil && t.ProcessState.Exited() {
@@ -96,6 +108,7 @@ func (a *agents) start(hosts []string) error {
 				}
 			}
 			logged.Close()
+			<-relayed
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			delete(a.running, t.Cmd)
@@ -105,7 +118,7 @@ func (a *agents) start(hosts []string) error {
 }
 
 // relay shows the agents' errors, and whatever is not a line of their log.
-func (a *agents) relay(log io.Reader, rope io.Writer, from *reserve) {
+func (a *agents) relay(log io.Reader, t tethered, from *reserve) {
 	lines := bufio.NewReader(log)
 	for {
 		line, err := lines.ReadBytes('\n')
@@ -114,6 +127,9 @@ func (a *agents) relay(log io.Reader, rope io.Writer, from *reserve) {
 		}
 		// A full disk under the log is no reason to end the job.
 		_, _ = a.config.AgentLog.Write(line)
+		if t.step.Overhear(line); t.step == nil || slurm.IsOfTask(line) {
+			a.ran.Store(true)
+		}
 		var entry struct {
 			Level       string
 			BriefingKey string `json:"briefing_key"`
@@ -121,7 +137,7 @@ func (a *agents) relay(log io.Reader, rope io.Writer, from *reserve) {
 		if json.Unmarshal(line, &entry) != nil || entry.Level == "ERROR" {
 			fmt.Fprintf(a.config.Log, "agents: %s", line)
 		} else if entry.BriefingKey != "" && from != nil {
-			go from.brief(rope, entry.BriefingKey) // the shell may be frozen
+			go from.brief(t.rope, entry.BriefingKey) // the shell may be frozen
 		}
 	}
 }
@@ -145,25 +161,29 @@ func (a *agents) revive(status *pb.Status, now time.Time) {
 	}
 	nodes := facts.ByName(status)
 	var due []string
-	together := true
 	for host, r := range a.revivals {
 		switch {
 		case nodes[host].GetUp():
 			a.revivals[host] = revival{wait: waits.FirstRevival}
+			a.stepped.joined(nodes[host].Hello, now)
 		case status == nil && busy[host]: // it may be up
 		case r.at.IsZero(): // from now, since the last poll may be long past
 			a.revivals[host] = revival{now.Add(waits.FirstRevival), waits.FirstRevival}
-		case now.After(r.at) && !busy[host]:
+		case now.After(r.at) && !busy[host] && a.stepped.mayTry(host, a.running, now):
 			a.revivals[host] = revival{now.Add(r.wait), min(2*r.wait, waits.LastRevival)}
-			due, together = append(due, host), together && r.wait == waits.FirstRevival
+			due = append(due, host)
 		}
 	}
-	// A preemption ends every agent. They get one step again, not thousands, unless that has failed.
-	size := 1
-	if together && len(due) == len(a.revivals) {
-		size = len(due)
+	if a.stepped != nil {
+		a.reviveInSteps(due, now)
+	} else {
+		a.startEach(slices.Collect(slices.Chunk(due, 1)))
 	}
-	for hosts := range slices.Chunk(due, size) {
+}
+
+// startEach needs a.mu.
+func (a *agents) startEach(groups [][]string) {
+	for _, hosts := range groups {
 		if err := a.start(hosts); err != nil {
 			fmt.Fprintln(a.config.Log, "agents:", err)
 		}
@@ -185,7 +205,9 @@ func (a *agents) gone() bool { return a != nil && !a.starting() }
 
 // explain gives the next step after err, the failure to find a cluster.
 func (a *agents) explain(err error) error {
-	if a != nil {
+	if a.awaitStep() {
+		return errNoStep
+	} else if a != nil {
 		return errcode.New(errcode.NoAgent, "every agent has exited; their messages are above, and --agent passes them flags")
 	}
 	return fmt.Errorf("%w; to have kedge run start agents, run it in a Slurm job or give --hosts", err)
@@ -202,6 +224,9 @@ func (a *agents) stop() {
 			do(t)
 		}
 	}
+	a.mu.Lock()
+	a.stopped = true
+	a.mu.Unlock()
 	each(func(t tethered) { t.rope.Close() })
 	term := time.AfterFunc(waits.AgentGrace, func() { each(func(t tethered) { _ = t.Process.Signal(syscall.SIGTERM) }) })
 	defer term.Stop()

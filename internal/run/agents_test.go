@@ -18,7 +18,7 @@ func TestAgentsAreAskedToEndBeforeTheyAreSignalled(t *testing.T) {
 	agent := exec.Command("sleep", "1000")
 	rope := closer(func() error { return agent.Process.Signal(syscall.SIGUSR1) })
 	a, err := startAgents(&Config{AgentLog: io.Discard, Log: io.Discard}, []string{"n0"}, nil, func(hosts, _ []string) ([]tethered, error) {
-		return []tethered{{agent, rope, hosts}}, nil
+		return []tethered{{Cmd: agent, rope: rope, hosts: hosts}}, nil
 	})
 	require.NoError(t, err)
 	a.stop()

@@ -55,7 +55,7 @@ func startedByHand(ctx context.Context, location, host string) (bool, error) {
 func ownAgent(hosts, argv []string) ([]tethered, error) {
 	cmd := exec.Command(argv[0], slices.Concat(argv[1:], []string{"--name", hosts[0]})...)
 	rope, err := cmd.StdinPipe()
-	return []tethered{{cmd, rope, hosts}}, err
+	return []tethered{{Cmd: cmd, rope: rope, hosts: hosts}}, err
 }
 
 // isServed reports whether a leader answers. For a job that one agent cannot serve, it asks again while a voter's port is open, since

@@ -35,7 +35,7 @@ func (c *Config) checkChange() error {
 
 // joinChain returns a result if this job is a successor that nobody waits for.
 func (r *runner) joinChain(ctx context.Context) (*Result, error) {
-	link, err := slurm.OpenChain(ctx, append([]string{r.Store}, r.Command...), func(location string) string {
+	link, err := slurm.OpenChain(ctx, patience(&r.Config, r.emit), append([]string{r.Store}, r.Command...), func(location string) string {
 		entry, _ := lastEntry(ctx, location) // with no answer, the job may still be with its predecessor
 		return entry.GetAllocation()
 	})

@@ -2,9 +2,15 @@ package run
 
 import (
 	"context"
+	"os"
+	"slices"
+	"syscall"
+	"time"
 
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // inSlurm reports whether Slurm starts the ranks. Hosts that a shell reaches need not be the job's, but srun knows no others.
@@ -12,8 +18,35 @@ func (c *Config) inSlurm() bool {
 	return slurm.Inside() && c.LocalDir == "" && (len(c.Hosts) == 0 || len(c.Shell) == 0 || mpi.IsSrun(c.Command[0]))
 }
 
+func patience(c *Config, emit func(Event)) slurm.Patience {
+	return slurm.Patience{Limit: c.NodeWait, Emit: emit}
+}
+
+// meetSlurm waits for a pause, and then for the controller's answer. It returns a result if a signal or the deadline comes first.
+// A warning of the time limit does not count if the job is to be requeued, since that needs the controller too.
+func meetSlurm(ctx context.Context, r *runner, pause time.Duration) (*Result, error) {
+	overtaken := func() bool {
+		asked := slices.ContainsFunc(r.signalsSoFar(), func(s os.Signal) bool { return s != syscall.SIGUSR1 || !r.Requeue })
+		late := !r.Deadline.IsZero() && time.Now().After(r.Deadline)
+		return asked || late
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for rpc.Sleep(ctx, waits.LookEvery) && !overtaken() {
+		}
+	}()
+	rpc.Sleep(ctx, pause)
+	var err error
+	if r.self, err = slurm.Identify(ctx, patience(&r.Config, r.emit)); err != nil && overtaken() {
+		return &Result{Outcome: Stopped, Reason: "stopped waiting for Slurm: " + err.Error()}, nil
+	}
+	return nil, err
+}
+
 func (s *site) openSlurm(ctx context.Context) (err error) {
-	request := slurm.Request{Launcher: s.launcher, Args: s.Command[1:], Ranks: s.shape.Ranks, Spares: s.Spares,
+	request := slurm.Request{Self: s.self, Requeue: s.Requeue, Patience: patience(s.Config, s.emit), Launcher: s.launcher, Args: s.Command[1:], Ranks: s.shape.Ranks, Spares: s.Spares,
 		Hosts: s.Hosts, Member: s.Ensemble.Place != "", Ensemble: s.Ensemble.Place, Nodes: s.Ensemble.Nodes, Watched: s.watching(), Kedge: s.Kedge, Emit: s.emit}
 	if !s.SameNodes {
 		request.DrainedStore = s.Store
@@ -70,5 +103,5 @@ func (s *site) slurmStep(hosts, argv []string) ([]tethered, error) {
 	if err != nil {
 		return nil, err
 	}
-	return []tethered{{cmd, rope, hosts}}, nil
+	return []tethered{{Cmd: cmd, rope: rope, hosts: hosts, step: s.slurm.Tracker()}}, nil
 }

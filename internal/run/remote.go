@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -18,6 +19,7 @@ type tethered struct {
 	*exec.Cmd
 	rope  io.WriteCloser
 	hosts []string
+	step  *slurm.Tracker // of the job, if the command is an srun
 }
 
 // remote returns a command that runs a shell script with the arguments argv on host,

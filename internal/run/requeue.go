@@ -38,7 +38,7 @@ func (r *runner) lookForStoredHalt(ctx context.Context, result *Result) {
 func (r *runner) requeue(ctx context.Context, reason string) error {
 	// Slurm may end this process before the caller can report anything.
 	r.emit(Event{Kind: "requeue", Text: "requeueing the Slurm job: " + reason})
-	err := r.site.slurm.Requeue(ctx, r.NodeWait)
+	err := r.site.slurm.Requeue(ctx, patience(&r.Config, r.emit))
 	if errors.Is(err, slurm.ErrCancelled) {
 		r.emit(Event{Kind: "requeue", Text: err.Error()})
 		return nil

@@ -26,6 +26,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/store"
 )
@@ -91,6 +92,7 @@ type Config struct {
 	verb      string                     // of a command that is Kedge itself
 	hostRanks []int                      // of each host, as asked of PBS
 	pbsEnd    *atomic.Pointer[time.Time] // nil unless PBS did not answer at the start
+	self      *slurm.Self                // nil unless Slurm starts the ranks
 	member    *membership                // nil outside an ensemble
 }
 
@@ -139,6 +141,11 @@ func (r *runner) runInAllocation(ctx context.Context) (Result, error) {
 		return Result{}, err
 	} else if err := r.checkEnsemble(); err != nil {
 		return Result{}, err
+	}
+	if r.inSlurm() {
+		if stopped, err := meetSlurm(ctx, r, 0); stopped != nil || err != nil {
+			return *cmp.Or(stopped, &Result{}), err
+		}
 	}
 	if r.Chain {
 		if unwanted, err := r.joinChain(ctx); unwanted != nil || err != nil {

@@ -104,6 +104,10 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	r.name = strings.ToLower(rand.Text()[:10])
 	s := supervisor.New(config, r.site.shape, r.name, strays, time.Now())
 	result, err := r.supervise(ctx, s)
+	// Slurm holds a step back while the controller is busy, or one of its nodes does not respond. The next allocation may do better.
+	if heldBack := result.Launches == 0 && r.site.agents.awaitStep(); heldBack && result.Starved {
+		result.Requeue = true
+	}
 	r.chain.end(ctx, result.Heir)
 	defer r.chain.wait()
 	return r.conclude(ctx, s, result, err)
@@ -163,11 +167,11 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		if o.Asleep = time.Since(due); o.Asleep < waits.AskTimeout+waits.LookEvery {
 			o.Asleep = 0
 		} else {
-			r.site.limit.Reread(ctx) // Slurm moves the end of a job that it has suspended
+			r.site.limit.Reread(ctx, waits.SlurmEvery) // Slurm moves the end of a job that it has suspended
 		}
 		if before := outlived; o.Status != nil {
 			if outlived = facts.MostSignals(o.Status); outlived > before {
-				r.site.limit.Reread(ctx) // it may be a preemption's
+				r.site.limit.Reread(ctx, waits.SlurmEvery) // it may be a preemption's
 			}
 		}
 		if o.Signals = r.signalsSoFar(); len(o.Signals) > signals {
@@ -181,10 +185,12 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		if ctx.Err() != nil {
 			return Result{}, ctx.Err()
 		}
-		if o.Exit != nil && o.Exit.Failure != "" || o.Probed != nil && o.Probed.Failure != "" {
-			r.site.slurm.NoteRemoved()
+		mayBePreempted := o.Exit != nil && !r.site.slurm.IsUndisturbed()
+		mayLackNode := o.Probed != nil && o.Probed.Failure != ""
+		if mayBePreempted || mayLackNode {
+			r.site.limit.Reread(ctx, waits.AskTimeout)
 		}
-		o.Removed, o.SigwatchSignalled = r.site.slurm.Removed(), r.site.slurm.Signalled()
+		o.Removed, o.SigwatchSignalled = r.site.limit.Removed(), r.site.slurm.Signalled()
 		if s.History().Launches == 0 {
 			if err := r.site.checkFree(o.Status); err != nil {
 				return Result{}, err
@@ -262,7 +268,6 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		r.chain.heed(ctx, d)
 		if d.Kill || o.Exit != nil {
-			r.site.limit.Refresh() // Slurm begins a preemption by signalling the steps
 			r.end(ctx, job, o.Status, &background)
 			job, ended = nil, job
 		}

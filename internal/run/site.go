@@ -34,7 +34,7 @@ type site struct {
 	local      *local.Cluster    // nil on real machines
 	agents     *agents           // nil if others started them
 	slurm      *slurm.Allocation // nil outside Slurm
-	limit      *slurm.TimeLimit  // nil outside a Slurm job, whoever starts the ranks
+	limit      *slurm.Tracker    // nil outside a Slurm job, whoever starts the ranks
 	reserve    *reserve          // nil outside an ensemble
 	step       *slurm.Step       // of the last launch
 	origin     *mpi.OriginReader // likewise, or nil
@@ -90,10 +90,10 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 		s.countAsPBS()
 		err = s.openAlone(ctx, emit)
 	}
-	if s.limit = s.slurm.Limit(); err == nil && s.slurm == nil && slurm.Inside() {
+	if s.limit = s.slurm.Tracker(); err == nil && s.slurm == nil && slurm.Inside() {
 		var unknown error
-		if s.limit, unknown = slurm.FollowTimeLimit(ctx, emit); unknown != nil {
-			emit(Event{Kind: "halt", Text: "the Slurm job's end is not known, and --deadline can give it: " + unknown.Error()})
+		if s.limit, unknown = slurm.Track(ctx); unknown != nil {
+			emit(Event{Kind: "halt", Text: "the Slurm job's end is not known yet, and --deadline can give it: " + unknown.Error()})
 		}
 	}
 	if err = cmp.Or(err, checkShape(s)); err == nil {

@@ -52,7 +52,7 @@ func (s *site) launch(p supervisor.Plan) (*process.Job, error) {
 		}
 	}
 	if s.slurm != nil {
-		if err := s.slurm.StartSigwatch(p.Nodes[0].Host); err != nil {
+		if err := s.slurm.StartSigwatch(facts.HostsOf(p.Nodes)); err != nil {
 			return nil, fmt.Errorf("start a step: %w", err)
 		}
 	}
@@ -80,9 +80,9 @@ func (s *site) overShell() bool { return s.local == nil && len(s.Shell) > 0 }
 func (s *site) startProgram(p supervisor.Plan, env []string) (*process.Job, error) {
 	s.step = s.slurm.NewStep(s.launcher == mpi.Script)
 	s.origin = originReader(s, p)
-	step, origin := s.step, s.origin
-	explain := func(e supervisor.Exit) supervisor.Exit { return origin.Explain(step.Explain(e)) }
-	j := process.New(process.Options{Gentle: s.launcher != mpi.None, Orphaned: s.slurm.Adopter(), Explain: explain})
+	step, origin, byTask := s.step, s.origin, s.needsFirstExit()
+	explain := func(e supervisor.Exit) supervisor.Exit { return origin.Explain(step.Explain(e, byTask)) }
+	j := process.New(process.Options{Gentle: s.launcher != mpi.None, Orphaned: s.step.Adopter(s.slurm), Explain: explain})
 	if s.launcher != mpi.None || !s.overShell() {
 		mark, err := j.StartSweeper(s.Kedge, p.Run)
 		if err != nil {
@@ -217,13 +217,26 @@ func (s *site) startLauncher(j *process.Job, p supervisor.Plan, env []string) er
 	// Open MPI would wait a second between the signals with which it ends its ranks.
 	cmd.Env = slices.Concat([]string{"OMPI_MCA_odls_base_sigkill_timeout=0"}, inherited, env)
 	cmd.Stdout, cmd.Stderr = s.Stdout, s.Stderr
-	if s.inSlurm() && (len(s.NoRetry) > 0 || s.step.HasParts()) {
-		cmd.Stderr = io.MultiWriter(s.step, s.Stderr)
+	if s.needsFirstExit() || s.inSlurm() && s.launcher == mpi.Srun {
+		cmd.Stderr = io.MultiWriter(s.step, forgiving{s.Stderr})
 	}
 	if s.origin != nil {
 		cmd.Stderr = io.MultiWriter(s.origin, cmd.Stderr)
 	}
 	return j.Add(filepath.Base(s.Command[0]), cmd, func() error { return process.FeedHere(j, s.input, cmd, cmd.Start) })
+}
+
+// needsFirstExit reports whether srun's own status will not do.
+func (s *site) needsFirstExit() bool {
+	return s.inSlurm() && (len(s.NoRetry) > 0 || s.step.HasParts())
+}
+
+// forgiving keeps a pipe open while the log's disk is full.
+type forgiving struct{ io.Writer }
+
+func (f forgiving) Write(p []byte) (int, error) {
+	_, _ = f.Writer.Write(p)
+	return len(p), nil
 }
 
 // placeLocally has Open MPI start each rank through `kedge local exec`, which

@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
 	if !r.Deadline.IsZero() && r.Deadline.Before(until) {
 		until = r.Deadline
 	}
+	var refused time.Duration // for which Slurm has started no agent, though it answers
 	for tries := 0; ; tries++ {
 		var err error
 		if r.LocalDir == "" { // a local cluster has made its own
@@ -31,6 +33,14 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
 			var result Result
 			if result, err = r.run(ctx); errors.Is(err, errAfresh) || errors.Is(err, errServed) && time.Now().Before(until) {
 				r.emit(Event{Kind: "agents", Text: err.Error()})
+				continue
+			} else if errors.Is(err, errNoStep) && refused < r.NodeWait {
+				r.emit(Event{Kind: "wait", Text: "waiting for Slurm, which has started no agent"})
+				pause := min(refused+waits.RetryEvery, waits.LastRevival)
+				if stopped, err := meetSlurm(ctx, r, pause); stopped != nil || err != nil {
+					return *cmp.Or(stopped, &Result{}), err
+				}
+				refused, until = refused+pause, time.Now().Add(r.NodeWait)
 				continue
 			} else if err == nil || r.launched || !r.storeIsToBlame(ctx, err) {
 				return result, err

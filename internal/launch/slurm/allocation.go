@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/supervisor"
@@ -17,6 +16,9 @@ import (
 
 // Request is the job that `kedge run` has been given.
 type Request struct {
+	Self    *Self
+	Requeue bool
+
 	DrainedStore string // to which the guards drain if this node dies; empty if the next allocation has the same nodes
 	Ensemble     string // the place of the members that they drain too
 
@@ -28,6 +30,7 @@ type Request struct {
 	Nodes         int      // the most that its ranks may have; 0: all but the spares
 	Watched       bool
 	Kedge         string // the command
+	Patience      Patience
 	Emit          func(supervisor.Event)
 }
 
@@ -39,10 +42,9 @@ type Allocation struct {
 	dealing  mpi.Dealing // if that is an srun
 	step     *Step       // of the last launch
 	turn     firststart.Turn
-	limit    *TimeLimit
+	tracker  *Tracker
 	orphans  *orphans
 	sigwatch *sigwatch // of the last launch, if it has one
-	removed  []string
 	unguard  func()
 	vacate   func() // for its neighbours
 }
@@ -63,15 +65,10 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 	if a.parts, err = divideJob(usable, r); err != nil {
 		return nil, s, err
 	}
-	if err := identifyJob(ctx); err != nil {
+	if a.turn, err = askTurn(ctx, r.Patience, r.Watched); err != nil {
 		return nil, s, err
 	}
-	if a.turn, err = askTurn(ctx, r.Watched); err != nil {
-		return nil, s, err
-	}
-	if a.limit, err = FollowTimeLimit(ctx, r.Emit); err != nil {
-		return nil, s, err
-	}
+	a.tracker = newTracker(ctx, a.job.hosts(), r.Self.first)
 	a.orphans = newOrphans(a.job, func(err error) {
 		r.Emit(supervisor.Event{Kind: "wait", Text: "waiting for Slurm to end an earlier launch: " + err.Error()})
 	})
@@ -89,7 +86,14 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 	if first > 0 {
 		r.Emit(supervisor.Event{Kind: "agents", Text: "another `kedge run` has the job's first nodes; with --ensemble, they would not take the same spare either"})
 	}
-	a.NoteRemoved()
+	if r.Self.opened { // what it was told at the start may be old
+		a.tracker.Reread(ctx, waits.SlurmEvery)
+	} else {
+		r.Self.opened = true
+		for _, doubt := range doubts(ctx, r.Self.first, r) {
+			r.Emit(supervisor.Event{Kind: "slurm", Text: doubt})
+		}
+	}
 	a.unguard = a.guard(r, a.job.hosts())
 	return a, s, nil
 }
@@ -117,43 +121,19 @@ func (a *Allocation) Name() string {
 // Job returns the nodes that the allocation began with.
 func (a *Allocation) Job() Job { return a.job }
 
-// Limit returns its end.
-func (a *Allocation) Limit() *TimeLimit {
+// Tracker follows its end and its nodes.
+func (a *Allocation) Tracker() *Tracker {
 	if a == nil {
 		return nil
 	}
-	return a.limit
-}
-
-// Removed returns the nodes that Slurm had taken out of the job, when it was last asked.
-func (a *Allocation) Removed() []string {
-	if a == nil {
-		return nil
-	}
-	return a.removed
-}
-
-// NoteRemoved asks Slurm which nodes it has given up. No step can use one, even if its agent answers.
-// No answer, as from a controller that is away, changes nothing.
-func (a *Allocation) NoteRemoved() {
-	if a == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), waits.AskTimeout)
-	defer cancel()
-	if left, _ := HostsLeft(ctx); len(left) > 0 {
-		has := topology.Positions(left)
-		a.removed = slices.DeleteFunc(a.job.hosts(), func(host string) bool { _, ok := has[host]; return ok })
-	}
+	return a.tracker
 }
 
 // ByComponent groups those of hosts that the job still has, since a step serves only one component.
 func (a *Allocation) ByComponent(hosts []string) [][]string {
 	groups, in := make([][]string, len(a.job)), componentOf(a.job)
-	for _, host := range hosts {
-		if !slices.Contains(a.removed, host) {
-			groups[in[host]] = append(groups[in[host]], host)
-		}
+	for _, host := range without(hosts, a.tracker.Removed()) {
+		groups[in[host]] = append(groups[in[host]], host)
 	}
 	return slices.DeleteFunc(groups, func(group []string) bool { return len(group) == 0 })
 }

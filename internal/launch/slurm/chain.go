@@ -37,20 +37,21 @@ type Chain struct {
 
 // OpenChain learns how this job was submitted. The words are those that its successor must have too.
 // holder returns the allocation that last had a store.
-func OpenChain(ctx context.Context, words []string, holder func(store string) string) (*Chain, error) {
+func OpenChain(ctx context.Context, p Patience, words []string, holder func(store string) string) (*Chain, error) {
 	if envInt("SLURM_HET_SIZE") > 1 {
 		return nil, errcode.New(errcode.Invalid, "--chain cannot submit a heterogeneous job; use --requeue, or submit the next job yourself, with --take-over")
 	}
-	if err := identifyJob(ctx); err != nil {
-		return nil, err
+	var err error
+	script, found := spooledScript(siteSettings())
+	if !found {
+		script, err = p.output(ctx, "scontrol", "write", "batch_script", os.Getenv("SLURM_JOB_ID"), "-")
 	}
-	script, err := command(ctx, "scontrol", "write", "batch_script", os.Getenv("SLURM_JOB_ID"), "-")
 	if !strings.HasPrefix(script, "#!") {
 		return nil, errors.Join(errcode.New(errcode.Invalid, "--chain works only in a Slurm batch job, and Slurm gives no script for this one"), err)
 	}
 	c := &Chain{own: link{Follows: allocationName(), Words: words}, script: script}
 	if at := strings.LastIndex(script, linkMark); at < 0 {
-		c.own.Request, err = askRequest(ctx)
+		c.own.Request, err = askRequest(ctx, p)
 	} else {
 		err = json.Unmarshal([]byte(script[at+len(linkMark):]), &c.inherited)
 		c.script, c.own.Request = script[:at], c.inherited.Request
@@ -157,7 +158,7 @@ func FateOf(ctx context.Context, allocation string) supervisor.Fate {
 		return supervisor.Unscheduled
 	}
 	// squeue fails if it has forgotten the only job that it is asked for.
-	out, err := command(ctx, "squeue", "--noheader", "--states=all", "--Format=JobID: ,RestartCnt: ,State:", "--jobs="+id+","+os.Getenv("SLURM_JOB_ID"))
+	out, err := command(ctx, "squeue", "--local", "--noheader", "--states=all", "--Format=JobID: ,RestartCnt: ,State:", "--jobs="+id+","+os.Getenv("SLURM_JOB_ID"))
 	if err != nil {
 		return supervisor.Alive
 	}

@@ -2,6 +2,7 @@ package slurm
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // commandDefaults matches the variables with which a user filters or reshapes the answers of Slurm's commands.
@@ -19,11 +22,14 @@ func command(ctx context.Context, name string, args ...string) (string, error) {
 }
 
 func commandIn(ctx context.Context, dir string, env []string, name string, args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, waits.CommandTimeout)
+	defer cancel()
 	var complaint bytes.Buffer
 	cmd := exec.CommandContext(ctx, name, args...)
-	cmd.Dir, cmd.Env, cmd.Stderr = dir, env, &complaint
+	cmd.Dir, cmd.Env, cmd.Stderr, cmd.WaitDelay = dir, env, &complaint, waits.TermGrace // a site's wrapper may leave a child
 	out, err := cmd.Output()
 	if err != nil {
+		err = cmp.Or(ctx.Err(), err)
 		return "", fmt.Errorf("%s: %w: %s", cmd, err, bytes.TrimSpace(append(complaint.Bytes(), out...)))
 	}
 	return string(out), nil

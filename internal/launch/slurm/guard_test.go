@@ -26,9 +26,12 @@ func TestSilenceAloneRequeuesNothing(t *testing.T) {
 			dir := t.TempDir()
 			t.Chdir(dir)
 			for file, text := range map[string]string{
-				"answers":  strings.Join(c.answers, "\n") + "\n",
-				"squeue":   "#!/bin/sh\nread -r a <answers; sed -i 1d answers; [ \"$a\" != fail ] && echo \"$a\"\n",
-				"scontrol": "#!/bin/sh\necho \"$@\" >>calls\n",
+				"answers": strings.Join(c.answers, "\n") + "\n",
+				"scontrol": `#!/bin/sh
+[ "$1" = --local ] || { echo "$@" >>calls; exit; }
+read -r restarts hosts <answers; sed -i 1d answers
+[ "$restarts" != fail ] && printf 'JobId=7 JobName=x\n Restarts=%s\n NodeList=%s\n' "$restarts" "$hosts"
+`,
 			} {
 				require.NoError(t, os.WriteFile(file, []byte(text), 0o700))
 			}

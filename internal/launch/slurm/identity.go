@@ -18,33 +18,32 @@ const jobVariable = "KEDGE_SLURM_JOB"
 // jobID names this job alone.
 func jobID() string { return cmp.Or(os.Getenv(jobVariable), os.Getenv("SLURM_JOB_ID")) }
 
-// identifyJob asks Slurm which job this is. Slurm sets the variables of an array's task, and the count
+// Self is this job, as Slurm has described it at the start.
+type Self struct {
+	first  standing
+	opened bool // as an allocation
+}
+
+// Identify asks Slurm which job this is. Slurm sets the variables of an array's task, and the count
 // of restarts, only for a job that has them. Any other keeps those of the job that submitted it.
-func identifyJob(ctx context.Context) error {
+func Identify(ctx context.Context, p Patience) (*Self, error) {
 	id := os.Getenv("SLURM_JOB_ID")
-	out, err := command(ctx, "squeue", "--noheader", "--Format=JobID: ,ArrayTaskID: ,RestartCnt:", "--jobs="+id)
+	listing, err := p.output(ctx, "scontrol", "--local", "show", "job", id)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	job, _ := standingIn(listing, id) // it is read again below
 	// The plain ID of an array's last task names the whole array.
 	name := id
-	if task := os.Getenv("SLURM_ARRAY_TASK_ID"); task != "" {
+	if task := os.Getenv("SLURM_ARRAY_TASK_ID"); task != "" && (job.inArray || !job.listed) {
 		name = os.Getenv("SLURM_ARRAY_JOB_ID") + "_" + task
 	}
-	for line := range strings.Lines(out) {
-		job := strings.Fields(line)
-		if len(job) != 3 || job[0] != id {
-			continue
-		}
-		if job[1] == "N/A" {
-			name = id
-		}
-		// The count names the allocation and its runs, so the next must have another.
-		if job[2] == "0" && os.Getenv("SLURM_RESTART_COUNT") != "" {
-			err = os.Setenv("SLURM_RESTART_COUNT", "0")
-		}
+	// The count names the allocation and its runs, so the next must have another.
+	if job.listed && job.restarts == 0 && os.Getenv("SLURM_RESTART_COUNT") != "" {
+		err = os.Setenv("SLURM_RESTART_COUNT", "0")
 	}
-	return errors.Join(err, os.Setenv(jobVariable, name))
+	job, unread := standingIn(listing, id)
+	return &Self{first: job}, errors.Join(err, unread, os.Setenv(jobVariable, name))
 }
 
 // Turn names this Slurm job for its start notes.
@@ -56,11 +55,11 @@ func (a *Allocation) Turn() firststart.Turn {
 }
 
 // A requeue gives a job a new time of submission, once its last run has ended.
-func askTurn(ctx context.Context, watched bool) (t firststart.Turn, err error) {
+func askTurn(ctx context.Context, p Patience, watched bool) (t firststart.Turn, err error) {
 	if t.Job = jobID(); !watched || envInt("SLURM_RESTART_COUNT") == 0 {
 		return t, nil
 	}
-	out, err := command(ctx, "squeue", "--noheader", "--format=%V %S", "--jobs="+t.Job)
+	out, err := p.output(ctx, "squeue", "--local", "--noheader", "--format=%V %S", "--jobs="+t.Job)
 	first, _, _ := strings.Cut(out, "\n") // of the components
 	var requeued, started int64
 	if _, unlisted := fmt.Sscan(first, &requeued, &started); unlisted == nil {

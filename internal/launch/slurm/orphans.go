@@ -34,6 +34,19 @@ func (a *Allocation) Adopter() func(pids []int) {
 	return a.orphans.adopt
 }
 
+// Adopter is the allocation's, but leaves out a sole step that its srun is known to have cancelled, which saves five calls.
+// That srun is killed too, since it waits for the tasks of a dead node.
+func (step *Step) Adopter(a *Allocation) func(pids []int) {
+	if a == nil {
+		return nil
+	}
+	return func(pids []int) {
+		if step.scripted || step.HasParts() || !step.cancelled.Load() {
+			a.orphans.adopt(pids)
+		}
+	}
+}
+
 // AwaitOrphans reports whether Slurm was told in time to kill their steps.
 func (a *Allocation) AwaitOrphans(ctx context.Context, limit time.Duration) bool {
 	return a == nil || a.orphans.await(ctx, limit)
@@ -103,7 +116,7 @@ func cancelSteps(ctx context.Context, job Job, pids []int) error {
 		return err
 	}
 	for _, c := range job {
-		out, err := command(ctx, "scontrol", "--oneliner", "show", "step", c.id)
+		out, err := command(ctx, "scontrol", "--local", "--oneliner", "show", "step", c.id)
 		if err != nil && !noSteps.MatchString(err.Error()) {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Each time that squeue or scontrol is run, it gives the next of some answers.
+// Each time that scontrol is run, it gives the next of some answers.
 func TestAJobIsRequeuedOnceAndOnlyByItsOwnAllocation(t *testing.T) {
 	const away, running, done = "! Unable to contact slurm controller", "1 RUNNING N/A 160 None", "requeued"
 	for name, c := range map[string]struct {
@@ -25,7 +25,7 @@ func TestAJobIsRequeuedOnceAndOnlyByItsOwnAllocation(t *testing.T) {
 		"its time is up":                {answers: []string{"1 COMPLETING N/A 160 TimeLimit", done}},
 		"its grace time is over":        {answers: []string{"1 COMPLETING 100 165 None", done}},
 		"it was cancelled in its grace": {answers: []string{"1 COMPLETING 100 130 None"}},
-		"squeue does not list it":       {answers: []string{"", done}},
+		"Slurm does not list it":        {answers: []string{"", done}},
 		"it may not be requeued":        {[]string{running, "! Requested operation is presently disabled"}, true},
 		"the controller always refuses": {[]string{running, "! denied", running, "! denied", running, "! denied"}, true},
 	} {
@@ -33,12 +33,15 @@ func TestAJobIsRequeuedOnceAndOnlyByItsOwnAllocation(t *testing.T) {
 			dir := t.TempDir()
 			t.Chdir(dir)
 			require.NoError(t, os.WriteFile("answers", []byte(strings.Join(append(c.answers, "unasked"), "\n")+"\n"), 0o600))
-			for _, command := range []string{"squeue", "scontrol"} {
-				require.NoError(t, os.WriteFile(command, []byte("#!/bin/sh\nread -r a <answers; sed -i 1d answers; echo \"$a\"; [ \"${a#!}\" = \"$a\" ]\n"), 0o700))
-			}
+			require.NoError(t, os.WriteFile("scontrol", []byte(`#!/bin/sh
+read -r a <answers; sed -i 1d answers; set -- $a
+case $a in [0-9]*) printf 'JobId=7 JobName=x\n JobState=%s Reason=%s Restarts=%s EndTime=%s PreemptTime=%s\n' $2 $5 $1 $4 $3 ;; *) echo "$a" ;; esac
+[ "${a#!}" = "$a" ]
+`), 0o700))
+			t.Setenv("SLURM_JOB_ID", "7")
 			t.Setenv("PATH", dir+string(filepath.ListSeparator)+os.Getenv("PATH"))
 			t.Setenv("SLURM_RESTART_COUNT", "1")
-			err := requeueWithin(t.Context(), 160, time.Hour, 0)
+			err := requeueWith(t.Context(), 160, Patience{Limit: time.Hour, pause: time.Nanosecond})
 			require.Equal(t, c.fails, err != nil && !errors.Is(err, ErrCancelled), err)
 			left, err := os.ReadFile("answers")
 			require.NoError(t, err)

@@ -35,13 +35,13 @@ var exportedOptions = [][2]string{
 
 var otherFields = []string{"ExcNodes", "OverSubscribe", "Contiguous", "CoreSpec", "tres-per-node", "Command"}
 
-func askRequest(ctx context.Context) (request, error) {
+func askRequest(ctx context.Context, p Patience) (request, error) {
 	names := slices.Clone(otherFields)
 	for _, o := range shownOptions {
 		names = append(names, o[0])
 	}
 	const separator = "\x1f"
-	out, err := command(ctx, "squeue", "--noheader", "--Format="+strings.Join(names, ":"+separator+",")+":"+separator, "--jobs="+jobID())
+	out, err := p.output(ctx, "squeue", "--local", "--noheader", "--Format="+strings.Join(names, ":"+separator+",")+":"+separator, "--jobs="+jobID())
 	values := strings.Split(out, separator)
 	if err != nil {
 		return request{}, err

@@ -2,15 +2,12 @@ package slurm
 
 import (
 	"cmp"
-	"context"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	"halyard.example/kedge/internal/launch/mpi"
-	"halyard.example/kedge/internal/launch/waits"
 )
 
 // With these, srun's command is not simply a program among the node's files. A rehearsal has a guard of its own in that place.
@@ -50,14 +47,10 @@ func WithSigwatch(args []string, kedge string) []string {
 	return mpi.Arguments(all)
 }
 
-var siteProlog = regexp.MustCompile(`(?m)^(Task|Srun)(Prolog|Epilog) *= [^(\n]`)
-
-// siteHasNoPrologs reports whether Slurm says that it runs no script of the site's with a step's variables.
+// siteHasNoPrologs reports whether Slurm is known to run no script of the site's with a step's variables.
 func siteHasNoPrologs() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), waits.AskTimeout)
-	defer cancel()
-	config, err := command(ctx, "scontrol", "show", "config")
-	return err == nil && !siteProlog.MatchString(config)
+	s := siteSettings()
+	return s != nil && s["taskprolog"]+s["taskepilog"]+s["srunprolog"]+s["srunepilog"] == ""
 }
 
 // needsSrunsPath reports whether a task may lack the PATH to find a program. At some sites, srun finds it first.

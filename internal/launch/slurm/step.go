@@ -39,9 +39,12 @@ func (a *Allocation) NewStep(scripted bool) *Step {
 // HasParts reports whether the srun has several.
 func (step *Step) HasParts() bool { return len(step.parts) > 1 }
 
-// Explain replaces srun's failure by that of its first task to fail.
-func (step *Step) Explain(e supervisor.Exit) supervisor.Exit {
-	if step.scripted && e.Code <= process.Signalled {
+// Explain tells a step that Slurm did not make from a crash. With byTask, it replaces srun's failure by that of its first task to fail.
+func (step *Step) Explain(e supervisor.Exit, byTask bool) supervisor.Exit {
+	if _, ran := step.exit(); step.unstarted.Load() && !ran && !step.scripted {
+		return supervisor.Exit{Failure: "srun got no answer from Slurm's controller", Code: -1, Unstarted: true}
+	}
+	if ownStatus := step.scripted && e.Code <= process.Signalled; ownStatus || !byTask {
 		return e
 	}
 	// For a signal, srun's own status is the usual 128 and more, unless a later task's is in its place.

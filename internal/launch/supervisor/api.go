@@ -117,6 +117,8 @@ type Exit struct {
 	Code    int  // the exit status of the one that failed, or -1
 	Final   bool // only the user can mend it
 	Origin  Origin
+	// Unstarted says that the scheduler has failed before the program could run, so that this is no crash.
+	Unstarted bool
 }
 
 // Origin is where a failure began, as far as whatever started the ranks has said.

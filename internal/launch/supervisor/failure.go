@@ -65,7 +65,7 @@ func (s *supervisor) blame() {
 	case s.probe.failure != "":
 		s.fail(s.failed.Failure+", and Slurm cannot start a step: "+s.probe.failure, false)
 	default:
-		s.fail(s.failed.Failure, s.relaunch == "")
+		s.fail(s.failed.Failure, s.relaunch == "" && !s.failed.Unstarted)
 	}
 }
 

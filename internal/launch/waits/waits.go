@@ -97,6 +97,10 @@ const (
 	LimitEvery = time.Minute
 	// RetryEvery spaces the tries at a controller that is away, while the job can do nothing without it.
 	RetryEvery = SlurmEvery / 5
+	// CommandTimeout ends a command that hangs. One that a site's limit on calls holds back tries again by itself.
+	CommandTimeout = 2 * time.Minute
+	// SilentRevival is how long a node that does not answer waits for a new agent. By default, Slurm gives it up in that time.
+	SilentRevival = 6 * time.Minute
 	// ProbeTimeout lets a busy controller start a step on thousands of nodes.
 	ProbeTimeout = time.Minute
 	// StuckAfter is how long srun gets to exit once its step has, and the time between questions.

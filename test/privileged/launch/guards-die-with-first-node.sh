@@ -9,7 +9,7 @@ start_slurm 5
 export SLURM_MPI_TYPE=none
 submit --nodes=5 --wrap 'exec kedge run --spares 1 --requeue -- srun ./stepper 3 4'
 await job_said 'saved step 3'
-others=$(squeue -h --steps -j "$J" -o '%j %N' | sed -n 's/^kedge-guard n//p' | head -n 2)
+others=$(squeue -h --steps -j "$J" -o '%j %N' | sed -n 's/^kedge-guard //p' | xargs -rn 1 scontrol show hostnames | tr -d n | head -n 2)
 control && others=$(seq 4 | grep -vxF "$others")
 for node in 0 $others; do node_off "$node"; done
 for node in 0 $others; do scontrol update nodename="n$node" state=down reason=off || no_setup "scontrol"; done

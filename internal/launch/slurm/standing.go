@@ -1,0 +1,136 @@
+package slurm
+
+import (
+	"context"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halyard.example/kedge/internal/base/topology"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// standing is all that Slurm says of this job. The zero value is for one that it does not list, which is taken to run.
+type standing struct {
+	listed   bool
+	restarts int
+	requeued bool // so the job's ID now names its next allocation
+	running  bool
+	ending   bool // for any reason
+	ended    bool // and not by its time limit
+	failed   bool // by the death of its script
+
+	inArray, batch, requeueable bool
+
+	preemptedAt, endsAt int64    // in Unix seconds, and 0 if Slurm gives none
+	hosts               []string // that this allocation still has: none once the job has been requeued
+}
+
+// askStanding is the one question about this job. It takes a single call to the controller, where squeue takes two or three.
+func askStanding(ctx context.Context) (standing, error) {
+	out, err := command(ctx, "scontrol", "--local", "show", "job", jobID())
+	if err != nil {
+		return standing{}, err
+	}
+	return standingIn(out, os.Getenv("SLURM_JOB_ID"))
+}
+
+var (
+	recordStart = regexp.MustCompile(`(?m)^JobId=`)
+	recordField = regexp.MustCompile(`(?:^|\s)(\w+)=(\S*)`)
+	// scriptDied matches the reasons that Slurm gives for that. Its shell may outlive its last command by a moment.
+	scriptDied = regexp.MustCompile(`^(JobLaunchFailure|RaisedSignal|NonZeroExitCode)`)
+)
+
+// fieldsOf reads one of scontrol's records. The job's name ends the first line, and the user's other text follows all that is needed.
+func fieldsOf(record string) map[string]string {
+	head, rest, _ := strings.Cut(record, "\n")
+	head, _, _ = strings.Cut(head, " JobName=")
+	fields := map[string]string{}
+	for _, match := range slices.Backward(recordField.FindAllStringSubmatch("JobId="+head+"\n"+rest, -1)) {
+		fields[match[1]] = match[2]
+	}
+	return fields
+}
+
+// standingIn finds a job among scontrol's records, which may be those of its other components, or of its array's other tasks.
+func standingIn(listing, id string) (s standing, err error) {
+	var lists []string
+	for _, record := range recordStart.Split(listing, -1)[1:] {
+		job := fieldsOf(record)
+		if job["JobId"] != id && job["HetJobId"] != id {
+			continue
+		}
+		if !s.listed { // the first component speaks for all
+			s = standingOf(job)
+		}
+		if end := unixOf(job["EndTime"]); end > 0 && (s.endsAt == 0 || end < s.endsAt) {
+			s.endsAt = end
+		}
+		if list := job["NodeList"]; s.restarts == envInt("SLURM_RESTART_COUNT") && list != "" && list != "(null)" {
+			lists = append(lists, list)
+		}
+	}
+	if lists != nil {
+		s.hosts, err = topology.Expand(strings.Join(lists, ","))
+	}
+	return s, err
+}
+
+func standingOf(job map[string]string) standing {
+	restarts, _ := strconv.Atoi(job["Restarts"])
+	ending := job["JobState"] == "COMPLETING" || job["JobState"] == "CANCELLED"
+	return standing{
+		listed: true, restarts: restarts, requeued: restarts > envInt("SLURM_RESTART_COUNT"),
+		running: job["JobState"] == "RUNNING", ending: ending, ended: ending && job["Reason"] != "TimeLimit",
+		failed:  ending && scriptDied.MatchString(job["Reason"]),
+		inArray: job["ArrayTaskId"] != "", batch: job["BatchFlag"] != "0", requeueable: job["Requeue"] != "0",
+		preemptedAt: unixOf(job["PreemptTime"]),
+	}
+}
+
+// unixOf gives 0 for a word such as "None" or "Unknown".
+func unixOf(text string) int64 {
+	unix, _ := strconv.ParseInt(text, 10, 64)
+	return unix
+}
+
+// cancelled reports whether a person has ended the job. A site may have a preempted one cancelled too, at the end that it was granted.
+func (s standing) cancelled(granted int64) bool {
+	bySite := s.preemptedAt > 0 && granted > 0 && s.endsAt >= granted || s.preemptedAtOnce()
+	return s.ended && !s.failed && !bySite
+}
+
+func (s standing) preemptedAtOnce() bool {
+	return s.ending && s.preemptedAt > 0 && s.endsAt <= s.preemptedAt
+}
+
+// WasPreemptedAtOnce reports whether a preemption with no grace time is ending the job. Its signals are those of a scancel.
+func WasPreemptedAtOnce(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
+	defer cancel()
+	job, _ := askStanding(ctx) // the drain cannot wait for an answer
+	return job.preemptedAtOnce()
+}
+
+// WasRequeued reports whether Slurm says that the job has gone on to another allocation.
+func WasRequeued(ctx context.Context) bool {
+	job, _ := askStanding(ctx)
+	return job.requeued
+}
+
+// HostsLeft returns the nodes that this allocation still has: none once the job has been requeued.
+func HostsLeft(ctx context.Context) ([]string, error) {
+	job, err := askStanding(ctx)
+	return job.hosts, err
+}
+
+// Answers reports whether this node can reach Slurm's controller.
+func Answers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+	defer cancel()
+	_, err := askStanding(ctx)
+	return err == nil
+}
