@@ -20,6 +20,12 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The job should be running, and is not. `kedge status` says why."}
+      - alert: KedgeJobNotBack
+        # Set this to more than the job's longest wait in the queue.
+        expr: max without(state) (kedge_job_state{state="stopped"}) == 1
+        for: 12h
+        labels: {severity: critical}
+        annotations: {summary: "The job has stopped, and no allocation has resumed it. See whether one is in the queue."}
       - alert: KedgeCritical
         expr: kedge_health{level="critical"} == 1 unless ignoring(level, state) kedge_job_state{state=~"broken|waiting|out-of-nodes|gave-up"} == 1
         for: 2m

@@ -44,6 +44,7 @@ func (f *intervalFlag) Set(text string) error {
 
 func init() {
 	c, surveyed, seat := agent.Defaults(), false, ""
+	var tethered run.TetheredAgent
 	cmd := &cobra.Command{
 		Use:   "agent --store PATH_OR_URL",
 		Short: "Run this node's agent",
@@ -96,7 +97,8 @@ from --topology, or from Slurm's topology.`,
 			}
 			if c.Tethered {
 				go func() {
-					run.HoldRope(ctx, cmd.InOrStdin(), c.Store, c.Allocation, c.Diskless, c.Briefing)
+					tethered.Store, tethered.Allocation, tethered.Name, tethered.Diskless = c.Store, c.Allocation, c.Name, c.Diskless
+					tethered.HoldRope(ctx, cmd.InOrStdin(), c.Briefing)
 					end()
 				}()
 			}
@@ -135,6 +137,10 @@ from --topology, or from Slurm's topology.`,
 	f.IntVar(&c.Nodes, "nodes", 0, "how many nodes the allocation has, if known")
 	f.BoolVar(&c.Tethered, "tethered", false, "end when standard input does, as kedge run's agents do")
 	_ = f.MarkHidden("tethered")
+	f.StringVar(&tethered.Launches, "launches", "", "how the names of the launches begin that it ends if kedge run is lost")
+	_ = f.MarkHidden("launches")
+	f.StringVar(&tethered.Notify, "notify-if-lost", "", "the command that is then to hear of it")
+	_ = f.MarkHidden("notify-if-lost")
 	f.BoolVar(&surveyed, "say-domain", false, "print the domain of --name, and exit")
 	_ = f.MarkHidden("say-domain")
 	f.StringVar(&seat, "spare-of", "", "the ensemble whose spare this node was, and of which it serves only one member")

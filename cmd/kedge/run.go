@@ -102,11 +102,13 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.DurationVar(&o.NodeWait, "node-wait", run.DefaultNodeWait, "how long to wait for a node when no spare is left")
 	f.DurationVar(&o.HangAfter, "hang-after", 0, "relaunch when no rank calls Kedge for this long (default: 4 times the longest silence so far, and 10m at least)")
 	f.DurationVar(&o.StopWait, "stop-wait", run.DefaultStopWait, "how long the job may take to follow the advice to stop")
+	f.StringVar(&o.Notify, "notify", "", "a shell command to run when the job finishes, gives up, cannot start, evicts a node or stalls; it gets $KEDGE_EVENT, and JSON on its input")
+	f.DurationVar(&o.NotifyAfter, "notify-after", 0, "how long with no save is a stall (default: 3 times the usual gap, and 1h at least)")
 	return cmd
 }
 
 func (o *runOptions) run(ctx context.Context, command []string) error {
-	o.Command = command
+	o.Command, o.Log = command, os.Stderr
 	if err := o.parse(); err != nil {
 		if o.Store == "" || o.LocalDir == "" { // or else it is not known which job is meant
 			o.ReportFailedStart(ctx, err)

@@ -62,14 +62,18 @@ func ownAgent(hosts, argv []string) ([]tethered, error) {
 // they may be paused, or electing one. Any other job learns of them from its own agent.
 func isServed(ctx context.Context, location string, needed bool) bool {
 	for began := time.Now(); peek(ctx, location) == nil; {
-		voters := operator.Unknown
-		_ = withStore(ctx, location, waits.AskTimeout, func(ctx context.Context, st store.Store) error { // the new agent reports a store that fails
-			voters = operator.Knock(ctx, st)
-			return nil
-		})
-		if !needed || voters != operator.Listening || time.Since(began) > waits.JoinWait || !rpc.Sleep(ctx, waits.PollEvery) {
+		if !needed || knockAtVoters(ctx, location) != operator.Listening || time.Since(began) > waits.JoinWait || !rpc.Sleep(ctx, waits.PollEvery) {
 			return false
 		}
 	}
 	return true
+}
+
+func knockAtVoters(ctx context.Context, location string) operator.Voters {
+	voters := operator.Unknown
+	_ = withStore(ctx, location, waits.AskTimeout, func(ctx context.Context, st store.Store) error { // a new agent reports a store that fails
+		voters = operator.Knock(ctx, st)
+		return nil
+	})
+	return voters
 }

@@ -17,13 +17,6 @@ import (
 
 // An unattended campaign must not end unseen. So whatever `kedge run` cannot say in its notice, it says in an aside.
 
-// ReportFailedStart has `kedge status` show that the job could not be started. Run does so for its own errors.
-func (c *Config) ReportFailedStart(ctx context.Context, cause error) {
-	if c.identify() == nil && len(c.Command) > 0 {
-		c.postAside(ctx, jobstate.GaveUp, "it could not start: "+cause.Error())
-	}
-}
-
 func (c *Config) postAside(ctx context.Context, state, reason string) {
 	c.withJobsStore(ctx, func(ctx context.Context, st store.Store) error {
 		return jobstate.PostAside(ctx, st, state, strings.ToValidUTF8(reason, "?"))
@@ -81,15 +74,19 @@ func (r *runner) reportEnd(ctx context.Context, result Result, err error) {
 	movedOn := result.Ousted || result.Elsewhere || result.Heir != ""
 	goesOn := r.Requeue && result.Requeue || r.TakeOver // in the next allocation, or in the one that has the job
 	stranded := r.Requeue && result.Outcome == Stopped && !result.Requeue && !asked && !movedOn
+	end := ending{Result: result, err: err, launched: r.launched, asked: asked, goesOn: goesOn || movedOn, stranded: stranded}
+	if e := end.event(); e.Kind != "" {
+		r.hook.Send(e)
+	}
 	switch {
 	case r.posted || r.launched:
 		if stranded && err == nil && !result.Starved {
 			r.postAside(ctx, jobstate.GaveUp, "the Slurm job was not requeued: "+result.Reason)
 		}
 	case err != nil && !asked:
-		r.ReportFailedStart(ctx, err)
+		r.postAside(ctx, jobstate.GaveUp, couldNotStart+err.Error())
 	case result.Outcome != Finished && !asked && !movedOn && !goesOn:
-		r.postAside(ctx, jobstate.GaveUp, "it could not start: "+result.Reason)
+		r.postAside(ctx, jobstate.GaveUp, couldNotStart+result.Reason)
 	default:
 		r.withJobsStore(ctx, jobstate.WithdrawAside)
 	}

@@ -59,7 +59,6 @@ func lastEntry(ctx context.Context, location string) (entry *pb.Ledger, err erro
 
 // custody is status for a supervisor, which may have to wait while the job is with another allocation.
 func (r *runner) custody(ctx context.Context, away bool) (*pb.Status, error) {
-	r.guest = away
 	status, err := r.poller.status(ctx)
 	if status == nil && (away || r.tenure > 0 && r.site.agents.gone()) { // another allocation may have finished the job, and gone
 		entry, _ := lastEntry(ctx, r.Store)

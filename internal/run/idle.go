@@ -71,7 +71,11 @@ func askInTurn(ctx context.Context, store string) *pb.Status {
 }
 
 func isIdle(status *pb.Status) bool {
-	return facts.Tells(status) && status.RanksWaiting+status.Run.GetConnected()+status.Run.GetOpenAttempts() == 0 && !facts.Undrained(status)
+	return facts.Tells(status) && !hasRanks(status) && status.Run.GetOpenAttempts() == 0 && !facts.Undrained(status)
+}
+
+func hasRanks(status *pb.Status) bool {
+	return status.GetRanksWaiting()+status.GetRun().GetConnected() > 0
 }
 
 // waitsInVain reports whether an allocation's agents are in the lobby, where they hold nothing, and its launcher no longer asks for the job.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
-	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/node/briefing"
 )
@@ -42,33 +41,37 @@ func (r beatingRope) Close() error {
 	return nil
 }
 
-// HoldRope returns when an agent of `kedge run` is to end. That is at the end of a rope with no beats, and at the word. If the
-// connection is lost, copies in memory are first drained. If it falls silent, `kedge run` may only be suspended, so the user must halt the job.
-func HoldRope(ctx context.Context, rope io.Reader, store, allocation string, diskless bool, asker *briefing.Asker) {
+// HoldRope returns when an agent of `kedge run` is to end. That is at the word, and at the end of a rope with no beats.
+// While any other rope is cut or silent, the agent takes its part in ending a job whose `kedge run` may be lost.
+func (a TetheredAgent) HoldRope(ctx context.Context, rope io.Reader, asker *briefing.Asker) {
 	held, release := context.WithCancel(ctx)
 	defer release()
 	var beat atomic.Pointer[time.Time] // the last
+	cut := make(chan struct{})
 	go func() {
-		defer release()
 		for lines := bufio.NewScanner(rope); lines.Scan(); {
 			if lines.Text() == dismissal {
+				release()
 				return
 			} else if !asker.Hear(lines.Text()) {
 				beat.Store(new(time.Now()))
 			}
 		}
-		if beat.Load() != nil && diskless {
-			AwaitIdle(held, store, allocation)
+		if close(cut); beat.Load() == nil {
+			release()
 		}
 	}()
-	silent := func() bool { return beat.Load() != nil && time.Since(*beat.Load()) > waits.JoinWait }
-	for rpc.Sleep(held, tick.Until(waits.CalmEvery)) {
-		if !silent() {
-			continue
-		}
-		// The halt ends with the cluster, so the other agents get two more turns in which to hear of it.
-		if status := askInTurn(held, store); isIdle(status) && status.HaltUnixMs != 0 && rpc.Sleep(held, 2*waits.CalmEvery+waits.AskTimeout) && silent() {
+	silent := func() bool { return beat.Load() != nil && time.Since(*beat.Load()) > waits.LauncherLost }
+	for held.Err() == nil {
+		select {
+		case <-held.Done():
+		case <-cut:
+			a.windUp(held, true, func() bool { return true })
 			return
+		case <-tick.After(waits.CalmEvery):
+			if silent() && a.windUp(held, false, silent) {
+				return
+			}
 		}
 	}
 }

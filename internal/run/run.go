@@ -25,6 +25,7 @@ import (
 	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/launch/notify"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
@@ -76,6 +77,9 @@ type Config struct {
 	Chain      bool          // submit a Slurm job that takes over from this one; implies Requeue
 	ChainAhead time.Duration // of the time at which the job would stop to drain; 0: a tenth of the allocation
 
+	Notify      string        // a command for sh, which is run when the job has ended or needs a person
+	NotifyAfter time.Duration // with no save; 0: learned from the job
+
 	// The first signal has the job take a last checkpoint, and the second ends it
 	// at once. The third gives up the drain.
 	Signals <-chan os.Signal
@@ -90,6 +94,7 @@ type Config struct {
 	OnEvent        func(Event) // called by one goroutine at a time
 
 	verb      string                     // of a command that is Kedge itself
+	launches  string                     // how the names of this supervisor's begin
 	hostRanks []int                      // of each host, as asked of PBS
 	pbsEnd    *atomic.Pointer[time.Time] // nil unless PBS did not answer at the start
 	self      *slurm.Self                // nil unless Slurm starts the ranks
@@ -122,14 +127,24 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	r := &runner{Config: c, wake: make(chan struct{}, 1), abort: abort}
+	r.hook = newHook(&c, r.emit)
+	defer r.hook.Close()
+	saving, ended := context.WithCancel(ctx)
+	defer ended()
+	r.stall = r.hook.WatchSaves(saving, c.NotifyAfter)
 	go r.countSignals(ctx)
 	defer r.closePlace()
 	r.starting = c.announceStart(ctx)
 	result, err := r.runInAllocation(ctx)
+	if !c.Requeue || !result.Requeue { // or else it may yet wait for the controller
+		ended()
+	}
 	r.reportEnd(ctx, result, err)
 	if ctx.Err() == nil && c.Requeue && result.Requeue && r.mayRequeue(ctx, result.Reason) {
 		if failure := r.requeue(ctx, result.Reason); failure != nil {
-			r.postAside(ctx, jobstate.GaveUp, "the Slurm job could not be requeued: "+failure.Error())
+			why := "the Slurm job could not be requeued: " + failure.Error()
+			r.hook.Send(notify.Event{Kind: notify.GaveUp, Text: why})
+			r.postAside(ctx, jobstate.GaveUp, why)
 			err = errors.Join(err, failure)
 		}
 	}
@@ -183,8 +198,8 @@ func (c *Config) complete() (err error) {
 		return errcode.New(errcode.Invalid, "no command to run; put it after --, as in: kedge run -- mpirun -n 8 ./model")
 	case c.Ranks < 0 || c.Ranks > ranks.Max:
 		return errcode.New(errcode.Invalid, "--ranks must be between 1 and %d", ranks.Max)
-	case min(c.Spares, c.MaxFailures, c.FallBack) < 0 || min(c.NodeWait, c.HangAfter, c.StopWait) < 0:
-		return errcode.New(errcode.Invalid, "--spares, --max-failures, --fall-back, --node-wait, --hang-after and --stop-wait cannot be negative")
+	case min(c.Spares, c.MaxFailures, c.FallBack) < 0 || min(c.NodeWait, c.HangAfter, c.StopWait, c.NotifyAfter) < 0:
+		return errcode.New(errcode.Invalid, "--spares, --max-failures, --fall-back, --node-wait, --hang-after, --stop-wait and --notify-after cannot be negative")
 	case slices.ContainsFunc(c.NoRetry, func(code int) bool { return code < 1 || code > 255 }):
 		return errcode.New(errcode.Invalid, "--no-retry takes exit statuses from 1 to 255")
 	case c.LocalDir != "" && len(c.Hosts) > 0:

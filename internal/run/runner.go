@@ -15,12 +15,14 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/launch/notify"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
@@ -53,6 +55,8 @@ type runner struct {
 	predecessor string // the allocation to take over from, if that is known beforehand
 
 	emitting sync.Mutex
+	hook     *notify.Hook
+	stall    *notify.Stall
 
 	mu      sync.Mutex
 	signals []os.Signal
@@ -61,6 +65,8 @@ type runner struct {
 func (r *runner) run(ctx context.Context) (Result, error) {
 	var err error
 	r.started, r.watches = time.Now(), r.watching()
+	r.name = strings.ToLower(rand.Text()[:10])
+	r.launches = rankenv.LaunchPrefix + r.name
 	if r.TakeOver {
 		if err := r.findPredecessor(ctx); err != nil {
 			return Result{}, err
@@ -101,7 +107,6 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		config.Blames = before.Blames
 		config.Unfinished, config.Reached = config.Interrupted && !before.Closed, before.Reached
 	}
-	r.name = strings.ToLower(rand.Text()[:10])
 	s := supervisor.New(config, r.site.shape, r.name, strays, time.Now())
 	result, err := r.supervise(ctx, s)
 	// Slurm holds a step back while the controller is busy, or one of its nodes does not respond. The next allocation may do better.
@@ -156,6 +161,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		var err error
 		away := s.History().Heir != ""
+		r.guest = away || !answered // the first answer may show that the agents are another's
 		if o.Status, err = r.custody(ctx, away); err != nil && !answered && !r.site.agents.starting() {
 			if o.Status, err = r.statusOnceStoreAnswers(ctx); errors.Is(err, errStoreSilent) {
 				return Result{}, err
@@ -196,6 +202,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 				return Result{}, err
 			}
 		}
+		r.guest = away
 		o.HeirRuns, o.HeirFinished = r.heirsFate(ctx, s.History(), o.Status)
 		o.LeaseStill = lease.still(ctx, r.Store, o)
 		o.Now, o.AllocationEnd = time.Now(), r.allocationEnd()
@@ -226,6 +233,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		r.poster.noteBlames(r.blames)
 		r.nodes = len(r.site.hosts()) - len(o.Removed)
 		r.site.heard.Store(s.History().Last)
+		if newest := facts.Newest(o.Status); newest != nil {
+			r.stall.Saved(newest.Id, newest.Step, time.Duration(o.Status.IntervalMs)*time.Millisecond, o.Now)
+		}
 		r.poster.timeStartUp(s.History().StartUp)
 		r.poster.reached.Store(s.History().Reached)
 		r.poster.noteClosed(!s.History().Unfinished && r.verb != "import", r.last)
@@ -366,6 +376,9 @@ func (r *runner) end(ctx context.Context, job *process.Job, status *pb.Status, b
 }
 
 func (r *runner) emit(e Event) {
+	if r.stall.Said(e.Text); e.Kind == "evict" {
+		r.hook.Send(notify.Event{Kind: notify.Evicted, Text: e.Text, Nodes: e.Nodes})
+	}
 	if r.OnEvent != nil {
 		r.emitting.Lock()
 		defer r.emitting.Unlock()

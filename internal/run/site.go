@@ -164,7 +164,10 @@ func (s *site) startAgents(ctx context.Context, hosts []string, allocation strin
 	}
 	s.shape.Names, s.shape.Joining, s.shape.Allocation, s.allocation = hosts, true, allocation, allocation
 	emit(Event{Kind: "agents", Text: "starting agents on " + facts.List(hosts)})
-	argv := slices.Concat([]string{s.Kedge, "agent", "--store", s.Store, "--allocation", allocation, "--nodes", strconv.Itoa(len(hosts)), "--tethered"}, s.AgentFlags)
+	argv := slices.Concat([]string{s.Kedge, "agent", "--store", s.Store, "--allocation", allocation, "--nodes", strconv.Itoa(len(hosts)), "--tethered", "--launches", s.launches}, s.AgentFlags)
+	if s.Notify != "" && len(s.Shell) > 0 && !s.isErrand() {
+		argv = append(argv, "--notify-if-lost", s.Notify)
+	}
 	if s.TakeOver {
 		argv = append(argv, "--take-over")
 	}
@@ -185,7 +188,7 @@ func (s *site) checkFree(status *pb.Status) error {
 	launched := strings.HasPrefix(status.GetRun().GetId(), rankenv.LaunchPrefix) && status.Run.Connected > 0
 	tethered := facts.LeaderOf(status).GetTethered() || strings.HasPrefix(allocation, rankenv.LaunchPrefix)
 	if tethered && allocation != s.allocation || strings.HasPrefix(allocation, "slurm-") && launched {
-		return errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own, or other nodes and --take-over")
+		return errTaken
 	} else if s.agents != nil && facts.LeaderOf(status) != nil && allocation != s.allocation && (s.alone || serving(status, s.shape.Names) != nil) {
 		return errServed
 	}

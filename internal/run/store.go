@@ -31,7 +31,10 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
 		}
 		if err == nil {
 			var result Result
-			if result, err = r.run(ctx); errors.Is(err, errAfresh) || errors.Is(err, errServed) && time.Now().Before(until) {
+			if result, err = r.run(ctx); errors.Is(err, errTaken) && time.Now().Before(until) && awaitWindUp(ctx, r) {
+				until = time.Now().Add(r.NodeWait)
+				continue
+			} else if errors.Is(err, errAfresh) || errors.Is(err, errServed) && time.Now().Before(until) {
 				r.emit(Event{Kind: "agents", Text: err.Error()})
 				continue
 			} else if errors.Is(err, errNoStep) && refused < r.NodeWait {

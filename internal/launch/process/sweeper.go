@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -72,6 +73,14 @@ func marked(mark string) func(leftovers.Process) bool {
 
 // EndLaunch kills a launch's processes on this machine.
 func EndLaunch(mark string) { leftovers.End(marked(mark), waits.TermGrace) }
+
+// EndLaunches kills the processes on this machine of all launches whose names begin so. They get no warning, which might make one exit as if it had finished.
+func EndLaunches(prefix string) {
+	leftovers.End(func(p leftovers.Process) bool {
+		named := strings.Contains(p.Getenv(markVariable), prefix) || strings.Contains(p.Getenv("KEDGE_RUN"), prefix)
+		return prefix != "" && named && !p.InOtherJob()
+	}, 0)
+}
 
 // Sweep is a sweeper's process. It ends the launch if its news ends before it is dismissed.
 func Sweep(mark string, news io.Reader) {

@@ -85,6 +85,8 @@ const (
 	SettleWait = 5 * time.Second
 	// MaxMargin covers the last save, and a scheduler whose clock runs ahead.
 	MaxMargin = 2 * time.Minute
+	// LauncherLost is how long the agents hear nothing of `kedge run` before they end its job. It has missed six beats by then.
+	LauncherLost = 6 * CalmEvery
 	// OustWait lets a `kedge run` that has lost its agents see that another has the job, and end its own.
 	OustWait = CalmEvery + AskTimeout + 2*TermGrace
 )
@@ -121,6 +123,12 @@ const (
 	ProgressEvery = 30 * time.Second
 	// StillLimit is how long a drain may move no byte before it counts as stopped.
 	StillLimit = time.Minute
+	// NotifyTimeout ends a command of --notify that hangs.
+	NotifyTimeout = 5 * time.Minute
+	// NotifyGrace is how long `kedge run` stays for one, once the job has ended.
+	NotifyGrace = 10 * time.Second
+	// MinStall is the least time with no save of which the user hears. A start-up or a last drain can take a third of it.
+	MinStall = time.Hour
 	// PostTimeout keeps a store that is down from holding up the job.
 	PostTimeout = 5 * time.Second
 	// PostRetry spaces the tries at such a store.

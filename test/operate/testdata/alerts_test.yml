@@ -55,3 +55,13 @@ tests:
           - {labels: '{instance="critical"}', value: 1}
           - {labels: '{instance="blown up"}', value: 1}
           - {labels: '{instance="ailing"}', value: 12}
+  - interval: 1m
+    input_series:
+      - {series: 'kedge_job_state{instance="left the queue",state="stopped"}', values: 1x800}
+      - {series: 'kedge_job_state{instance="came back",state="stopped"}', values: 1x600 0x100 1x100}
+      - {series: 'kedge_job_state{instance="done",state="finished"}', values: 1x800}
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 13h
+        exp_samples:
+          - {labels: '{alertname="KedgeJobNotBack",instance="left the queue"}', value: 1}

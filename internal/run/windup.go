@@ -1,0 +1,166 @@
+package run
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/notify"
+	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// Outside Slurm, nothing ends a job whose `kedge run` is lost, so its agents do. Each ends its own node's ranks, the leader's
+// has the job drained, and all then leave. That takes two witnesses: the agent's own rope, and the leader, whom a live `kedge run` asks for the status.
+
+// TetheredAgent is an agent that `kedge run` has started.
+type TetheredAgent struct {
+	Store, Allocation, Name string
+	Launches                string // how the names of that one's launches begin
+	Notify                  string // the command that is to hear that `kedge run` is lost
+	Diskless                bool
+}
+
+// windUp reports whether the agent is to end. It returns false as soon as the rope is no longer lost.
+//
+// An agent whose rope is cut can never be dismissed, so it ends whenever the job can spare it. A `kedge run` that lives starts another.
+func (a TetheredAgent) windUp(ctx context.Context, cut bool, lost func() bool) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var last *pb.Status
+	noticed := time.Now()
+	var headway facts.Headway
+	var draining chan struct{} // closed once the leader has answered
+	for began, heard, abandoned := time.Now(), time.Now(), false; ctx.Err() == nil; {
+		asked, status := time.Now(), askInTurn(ctx, a.Store)
+		if !lost() {
+			return false
+		}
+		// The first status may be from just after a pause of the whole job.
+		if abandoned = status == nil && abandoned || isAbandoned(last) && isAbandoned(status); abandoned && !takesLastCheckpoint(status) {
+			process.EndLaunches(a.Launches)
+		}
+		if status != nil || a.Diskless && !storeAnswers(ctx, a.Store) {
+			heard = time.Now()
+		}
+		headway.Update(time.Now(), status)
+		if status.GetLeader() == a.Name && !isOpen(draining) && (abandoned || cut && !hasRanks(status)) {
+			draining = a.drain(ctx, status)
+		}
+		last = status
+		if !cut && !abandoned {
+			began = time.Now()
+			continue
+		}
+		stuck := !a.Diskless && !hasRanks(status) && headway.Still(time.Now(), began) > waits.StillLimit // the disks keep the copies
+		leaderless := time.Since(heard) > waits.StillLimit || status == nil && !a.Diskless               // as when the others have left
+		// Nobody is told of a loss until `kedge run` has missed a question.
+		inDoubt := a.Notify != "" && status.GetSupervised() && status.UnsupervisedMs >= asked.Sub(noticed).Milliseconds()
+		if stuck || leaderless || !inDoubt && a.canBeSpared(ctx, status) {
+			if status != nil && !status.Supervised { // ranks that have yet to open Kedge are not counted
+				process.EndLaunches(a.Launches)
+				a.tell(status)
+			}
+			return true
+		}
+	}
+	return true
+}
+
+// tell is the last word of the leader's agent.
+func (a TetheredAgent) tell(status *pb.Status) {
+	if status.Leader != a.Name {
+		return
+	}
+	e := notify.Event{Kind: notify.GaveUp, Text: "`kedge run` has been lost, so its agents have ended the job. The same command resumes it"}
+	if durable := facts.NewestDurable(status); durable != nil {
+		e.Step = &durable.Step
+	}
+	hook := notify.New(a.Notify, a.Store, func(string) {}) // the log went to `kedge run`
+	hook.Send(e)
+	hook.Close()
+}
+
+// canBeSpared asks again, since a run may have begun in the pause after the status.
+func (a TetheredAgent) canBeSpared(ctx context.Context, status *pb.Status) bool {
+	done := func(status *pb.Status) bool { return isIdle(status) || waitsInVain(status, a.Allocation) }
+	if !done(status) {
+		return false
+	}
+	status = statusWithin(ctx, a.Store, waits.AskTimeout)
+	return !facts.Tells(status) || done(status)
+}
+
+// drain does not wait. A cluster that has lost most of its nodes goes on without them only at the user's word, since
+// they may be running the job behind a cut.
+func (a TetheredAgent) drain(ctx context.Context, status *pb.Status) chan struct{} {
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		if status.TooFewNodes && !status.Gathering && status.HaltUnixMs != 0 {
+			_ = recoverWithSurvivors(ctx, a.Store) // the next status shows whether it has worked
+		}
+		_ = ask(ctx, a.Store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true}) // likewise
+	}()
+	return answered
+}
+
+func isOpen(c chan struct{}) bool {
+	select {
+	case <-c:
+		return false
+	default:
+		return c != nil
+	}
+}
+
+func isAbandoned(status *pb.Status) bool {
+	return status.GetUnsupervisedMs() > waits.LauncherLost.Milliseconds()
+}
+
+// takesLastCheckpoint reports whether the ranks may be following the advice of a `kedge halt`.
+func takesLastCheckpoint(status *pb.Status) bool {
+	advised := status.GetHeardHaltUnixMs() != 0 && status.NowUnixMs-status.HeardHaltUnixMs < waits.LauncherLost.Milliseconds()
+	saving := status.GetHeardHaltUnixMs() != 0 && status.Run.GetOpenAttempts() > 0 && status.Run.SavesSinceStop == 0
+	return (advised || saving) && hasRanks(status) && !status.Run.GetFailed()
+}
+
+// errTaken refuses a cluster whose agents would end with another supervisor.
+var errTaken = errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own, or other nodes and --take-over")
+
+// awaitWindUp reports whether the agents of another `kedge run` have left. It returns false as soon as that shows a sign of life.
+func awaitWindUp(ctx context.Context, r *runner) bool {
+	var headway facts.Headway
+	for began, heard, told := time.Now(), time.Now(), false; len(r.signalsSoFar()) == 0 && rpc.Sleep(ctx, waits.PollEvery); {
+		status := peek(ctx, r.Store)
+		if status == nil && (time.Since(heard) > timing.StoreRead || knockAtVoters(ctx, r.Store) == operator.Refusing) {
+			return true
+		} else if status == nil {
+			continue
+		}
+		heard = time.Now()
+		headway.Update(time.Now(), status)
+		unheard := time.Duration(status.UnsupervisedMs) * time.Millisecond
+		lives := status.Supervised && unheard < time.Since(began)
+		if lives || strings.HasPrefix(status.Allocation, "slurm-") || headway.Still(time.Now(), began) > max(r.NodeWait, 2*waits.StillLimit) {
+			return false
+		}
+		if !status.Supervised && !told {
+			told = true
+			r.emit(Event{Kind: "wait", Text: "the last `kedge run` of this job has gone, so waiting for its agents to end its ranks, drain and leave"})
+		}
+		if isAbandoned(status) && status.TooFewNodes && status.HaltUnixMs == 0 { // to run the job again is the user's word too
+			limited, cancel := context.WithTimeout(ctx, waits.AskTimeout)
+			_ = ask(limited, r.Store, &pb.Command{Verb: pb.Command_HALT}) // it is repeated until the status shows it
+			cancel()
+		}
+		rpc.Sleep(ctx, waits.HedgeEvery+time.Duration(len(status.Nodes))*waits.PollPerNode)
+	}
+	return false
+}
