@@ -2,19 +2,44 @@ package run
 
 import (
 	"context"
+	"os"
+	"slices"
 	"strings"
+	"sync"
+	"syscall"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/turns"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
-// chain submits and cancels a Slurm job's successor, in order, and never holds up the job. A nil one does nothing.
+// chain keeps a Slurm job's successors queued, and the store's word on whose turn it is. It does so in order, and never holds up the job. A nil one does nothing.
 type chain struct {
 	*slurm.Chain
 	runner *runner
-	told   chan struct{} // closed once Slurm has been told all so far
+	own    turns.Newcomer
+
+	heir      bool          // it is to take the job over, and has yet to
+	hasTurn   bool          // it has had it, even if that has passed on since
+	stocked   bool          // --successors have been submitted
+	followed  bool          // some are known to wait, at the end
+	deferral  time.Duration // for which it is to stay in the queue
+	behind    turns.Member  // whose turn it was then
+	submitter context.Context
+	enough    context.CancelFunc // ends the tries to submit
+
+	mu        sync.Mutex
+	told      chan struct{} // closed once all errands so far are done
+	cancelled []string
 }
+
+// maxSuccessors keeps a slip of the finger from flooding the queue.
+const maxSuccessors = 100
 
 // checkChange refuses ways to change allocation that do not go together.
 func (c *Config) checkChange() error {
@@ -23,6 +48,8 @@ func (c *Config) checkChange() error {
 		return errcode.New(errcode.Invalid, "--chain works only in a Slurm batch job; elsewhere, start the next allocation yourself, with --take-over")
 	case c.ChainAhead < 0 || c.ChainAhead > 0 && !c.Chain:
 		return errcode.New(errcode.Invalid, "--chain-ahead needs --chain, and cannot be negative")
+	case c.Successors < 0 || c.Successors > maxSuccessors || c.Successors > 0 && !c.Chain:
+		return errcode.New(errcode.Invalid, "--successors needs --chain, and takes a number up to %d", maxSuccessors)
 	case c.Chain && c.SameNodes:
 		return errcode.New(errcode.Invalid, "--chain moves the job to other nodes; with --same-nodes, use --requeue")
 	case c.TakeOver && c.LocalDir != "":
@@ -33,36 +60,16 @@ func (c *Config) checkChange() error {
 	return nil
 }
 
-// joinChain returns a result if this job is a successor that nobody waits for.
-func (r *runner) joinChain(ctx context.Context) (*Result, error) {
-	link, err := slurm.OpenChain(ctx, patience(&r.Config, r.emit), append([]string{r.Store}, r.Command...), func(location string) string {
-		entry, _ := lastEntry(ctx, location) // with no answer, the job may still be with its predecessor
-		return entry.GetAllocation()
-	})
-	if err != nil {
-		return nil, err
-	}
-	r.chain, r.predecessor = &chain{Chain: link, runner: r}, link.Predecessor()
-	if len(link.Undone) > 0 {
-		r.chain.say("the script has added the same words to " + strings.Join(link.Undone, ", ") + " again, so the job gets the values that it had in the last allocation")
-	}
-	r.TakeOver = r.TakeOver || r.predecessor != ""
-	var unwanted *Result
-	if r.predecessor != "" && slurm.FateOf(ctx, r.predecessor) != supervisor.Alive {
-		unwanted = &Result{Outcome: Stopped, Reason: r.predecessor + " ended before this job began, and its chain does not go on here"}
-	}
-	return unwanted, nil
-}
+// follows reports whether the chain's holder waits for this allocation.
+func (c *chain) follows() bool { return c != nil && c.heir }
 
-// follows reports whether the job before this one in the chain waits for it.
-func (c *chain) follows() bool { return c != nil && c.Predecessor() != "" }
+// isFollowed reports whether a queued job will go on with this one's work.
+func (c *chain) isFollowed() bool { return c != nil && c.followed }
 
-// heed carries out the chain's part of a decision.
-func (c *chain) heed(ctx context.Context, d supervisor.Decision) {
-	if c == nil || !d.Summon && !d.Dismiss {
-		return
-	}
-	ctx = context.WithoutCancel(ctx) // an sbatch that was cut short might leave a job of which nobody knows
+// later does an errand after those before it.
+func (c *chain) later(errand func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	earlier, done := c.told, make(chan struct{})
 	c.told = done
 	go func() {
@@ -70,37 +77,221 @@ func (c *chain) heed(ctx context.Context, d supervisor.Decision) {
 		if earlier != nil {
 			<-earlier
 		}
-		if d.Dismiss {
-			c.cancel(ctx)
-		} else if id, err := c.Submit(ctx); err != nil {
-			c.say("no successor could be submitted, so this job will drain and be requeued: " + err.Error())
-		} else {
-			c.say("submitted Slurm job " + id + " to take over")
-		}
+		errand()
 	}()
 }
 
-// end cancels the successor, unless that is the heir which has the job.
-func (c *chain) end(ctx context.Context, heir string) {
+// wait returns once Slurm and the store have been told all.
+func (c *chain) wait() {
+	done := make(chan struct{})
+	c.later(func() { close(done) })
+	<-done
+}
+
+// note changes the chain's state, if this allocation still has the turn. Where the store misses a word, the next allocation asks Slurm.
+func (c *chain) note(ctx context.Context, change func(*turns.State)) turns.State {
+	return c.noteAnyway(ctx, func(s *turns.State) {
+		if s.Holder.Allocation == c.own.Allocation {
+			change(s)
+		}
+	})
+}
+
+func (c *chain) noteAnyway(ctx context.Context, change func(*turns.State)) turns.State {
+	s, err := c.amend(ctx, waits.StillLimit, func(s *turns.State) error { change(s); return nil })
+	if err != nil {
+		c.say("the store has not been told how the chain stands: " + err.Error())
+	}
+	return s
+}
+
+// enter takes the turn, once the job has been handed over.
+func (c *chain) enter(ctx context.Context) {
+	if c.follows() {
+		c.heir, c.hasTurn = false, true
+		c.later(func() {
+			c.noteAnyway(ctx, func(s *turns.State) {
+				if s.Heir == c.own.Allocation && s.Phase != turns.Over {
+					s.Take(c.own.Member)
+				}
+			})
+		})
+		go c.heedSignals(ctx)
+	}
+}
+
+// heed carries out the chain's part of a decision. A job that cannot get on submits no successor until the supervisor calls for one.
+func (c *chain) heed(ctx context.Context, d supervisor.Decision, h supervisor.History) {
 	if c == nil {
 		return
 	}
-	c.wait()
-	c.heed(ctx, supervisor.Decision{Dismiss: !c.Leads(heir)})
-}
-
-// wait returns once Slurm has been told all.
-func (c *chain) wait() {
-	if c != nil && c.told != nil {
-		<-c.told
+	if d.Dismiss {
+		c.later(func() { c.takeBack(ctx) })
+	}
+	if d.Summon {
+		end := c.runner.site.limit.End()
+		c.later(func() {
+			c.note(ctx, func(s *turns.State) {
+				if s.Phase == turns.Running {
+					s.Phase, s.Holder.End = turns.Calling, end
+				}
+			})
+		})
+	}
+	if d.Summon || !c.stocked && c.runner.Successors > 0 && h.Launches > 0 && facts.Progressed(h.Before, h.Last) {
+		c.stocked = true
+		c.later(func() { c.stock(ctx, max(c.runner.Successors, 1)) })
 	}
 }
 
-func (c *chain) cancel(ctx context.Context) {
-	if id, err := c.Cancel(ctx, c.runner.NodeWait); err != nil {
-		c.say("Slurm job " + id + " could not be cancelled, and will exit as it starts: " + err.Error())
-	} else if id != "" {
-		c.say("cancelled Slurm job " + id + ", which was to take over")
+// stock submits successors until so many wait, or are taking over.
+func (c *chain) stock(ctx context.Context, wanted int) {
+	p := patience(&c.runner.Config, nil)
+	s := c.note(ctx, func(*turns.State) {})
+	if s.Phase == turns.Over || s.Phase != "" && s.Holder.Allocation != c.own.Allocation {
+		return
+	}
+	waiting, err := slurm.Waiting(c.submitter, p, s.Queued)
+	if gone := slices.DeleteFunc(slices.Clone(s.Queued), func(id string) bool { return slices.Contains(waiting, id) }); err == nil {
+		c.note(ctx, func(s *turns.State) {
+			for _, id := range gone {
+				s.Unqueue(id)
+			}
+		})
+	}
+	for n := len(waiting); n < wanted && err == nil; n++ {
+		var id string
+		if id, err = c.Submit(c.submitter, p); err == nil {
+			// It may have started already. If the chain has ended meanwhile, it is cancelled with the others.
+			c.noteAnyway(ctx, func(s *turns.State) {
+				if s.Holder.Job != id {
+					s.Queue(id)
+				}
+			})
+			c.say("submitted Slurm job " + id + " to take over")
+		}
+	}
+	if err != nil && c.submitter.Err() == nil {
+		c.say("no more successors could be submitted, and this job will be requeued at its stop: " + err.Error())
+	}
+}
+
+// takeBack ends an heir that has not resumed the job. The turn comes back first, or that one would take its signal for the end of the chain.
+func (c *chain) takeBack(ctx context.Context) {
+	var heir string
+	c.noteAnyway(ctx, func(s *turns.State) {
+		if other := slices.DeleteFunc([]string{s.Holder.Allocation, s.Heir}, func(a string) bool { return a == c.own.Allocation || a == "" }); len(other) > 0 {
+			heir = slurm.JobOf(other[0])
+			s.Take(c.own.Member)
+			s.Phase = turns.Calling
+		}
+	})
+	if heir != "" {
+		c.cancel(ctx, []string{heir})
+	}
+}
+
+// heedSignals records a cancel at once, since Slurm may kill this process before its last drain has ended.
+func (c *chain) heedSignals(ctx context.Context) {
+	for heeded := 0; rpc.Sleep(ctx, waits.LookEvery); {
+		signals := c.runner.signalsSoFar()
+		if slices.ContainsFunc(signals[heeded:], isRequest) && !slurm.IsEndedBySite(ctx) {
+			c.close(ctx, c.own.Allocation+" was cancelled, or stopped by a signal")
+			return
+		}
+		heeded = len(signals)
+	}
+}
+
+func isRequest(s os.Signal) bool { return s != syscall.SIGUSR1 }
+
+// close ends the chain, and takes its jobs out of the queue. It does not wait for the other errands.
+func (c *chain) close(ctx context.Context, why string) {
+	c.enough()
+	s := c.note(ctx, func(s *turns.State) { s.End(why, time.Now()) })
+	if s.Phase != turns.Over || s.Holder.Allocation != c.own.Allocation {
+		return
+	}
+	c.mu.Lock()
+	fresh := slices.DeleteFunc(slices.Clone(s.Ending.Dismissed), func(id string) bool { return id == c.own.Job || slices.Contains(c.cancelled, id) })
+	c.cancelled = append(c.cancelled, fresh...)
+	c.mu.Unlock()
+	if len(fresh) > 0 {
+		c.cancel(ctx, fresh)
+	}
+}
+
+// stopping is for when the model has ended, and its last drain begins.
+func (c *chain) stopping(ctx context.Context, result Result) {
+	if c == nil || result.Elsewhere || result.Ousted {
+		return
+	}
+	c.later(func() {
+		if result.Halted {
+			c.close(ctx, "the job was halted in "+c.own.Allocation)
+		} else if result.Outcome == Stopped && result.Requeue {
+			c.note(ctx, func(s *turns.State) {
+				if s.Phase != turns.Over {
+					s.Phase = turns.Stopping
+				}
+			})
+		}
+	})
+}
+
+// end is for when the agents have gone. It passes the turn on, or ends the chain.
+func (c *chain) end(ctx context.Context, result Result, err error) {
+	if c == nil || !c.hasTurn {
+		return
+	}
+	c.enough()
+	c.wait()
+	r := c.runner
+	failed := err != nil && r.launched && result.Outcome != Stopped
+	asked := !result.Requeue && slices.ContainsFunc(r.signalsSoFar(), isRequest) && !slurm.IsEndedBySite(ctx)
+	switch {
+	case result.Heir != "":
+		c.note(ctx, func(s *turns.State) {
+			if s.Heir != result.Heir {
+				s.End("the job has gone on outside the chain, in "+result.Heir, time.Now())
+			}
+		})
+	case result.Elsewhere || result.Ousted:
+	case result.Halted:
+		c.close(ctx, "the job was halted in "+c.own.Allocation)
+	case asked:
+		c.close(ctx, c.own.Allocation+" was cancelled, or stopped by a signal")
+	case err == nil && result.Outcome == Finished:
+		c.close(ctx, "the job has finished in "+c.own.Allocation)
+	case err == nil && result.Outcome == GaveUp, failed && len(r.signalsSoFar()) == 0:
+		c.close(ctx, "the job has given up in "+c.own.Allocation)
+	default: // the next may have better nodes, or more time
+		s := c.note(ctx, func(s *turns.State) {
+			if s.Phase != turns.Over {
+				s.Phase = turns.Free
+			}
+			if result.Requeue {
+				s.Queue(c.own.Job)
+			}
+		})
+		others := slices.DeleteFunc(s.Queued, func(id string) bool { return id == c.own.Job })
+		c.Welcome(ctx, others)
+		if !result.Requeue {
+			limited, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+			defer cancel()
+			waiting, unknown := slurm.Waiting(limited, slurm.Patience{}, others)
+			c.followed = len(waiting) > 0 && unknown == nil
+		}
+	}
+}
+
+func (c *chain) cancel(ctx context.Context, ids []string) {
+	ctx, cancel := context.WithTimeout(ctx, c.runner.NodeWait)
+	defer cancel()
+	if err := slurm.Cancel(ctx, patience(&c.runner.Config, nil), ids...); err != nil {
+		c.say("Slurm job " + strings.Join(ids, ", ") + " could not be cancelled, and will exit as it starts: " + err.Error())
+	} else {
+		c.say("cancelled Slurm job " + strings.Join(ids, ", ") + ", which was to take over")
 	}
 }
 

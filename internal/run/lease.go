@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
@@ -62,4 +63,16 @@ func (w *leaseWatch) still(ctx context.Context, location string, o supervisor.Ob
 		w.last, w.since, w.probed = now, time.Now(), time.Now()
 	}
 	return time.Since(w.since)
+}
+
+// endLease spares the next allocation the wait for the lease to lapse. That wait protects a job that may still run, and this one's model
+// has ended, with its agents. The lease of a hand-over is left alone, since its donors have turns of their own.
+func endLease(ctx context.Context, location, allocation string) {
+	_ = withStore(ctx, location, waits.AskTimeout, func(ctx context.Context, st store.Store) error { // it only saves time
+		entry, err := ledger.Read(ctx, st)
+		if err != nil || entry.Allocation != allocation || entry.Handover != nil || operator.Knock(ctx, st) == operator.Listening {
+			return err
+		}
+		return ledger.EndLease(ctx, st, entry)
+	})
 }

@@ -38,7 +38,14 @@ func (r *runner) lookForStoredHalt(ctx context.Context, result *Result) {
 func (r *runner) requeue(ctx context.Context, reason string) error {
 	// Slurm may end this process before the caller can report anything.
 	r.emit(Event{Kind: "requeue", Text: "requeueing the Slurm job: " + reason})
-	err := r.site.slurm.Requeue(ctx, patience(&r.Config, r.emit))
+	var allocation *slurm.Allocation
+	if r.site != nil {
+		allocation = r.site.slurm
+	}
+	err := allocation.Requeue(ctx, patience(&r.Config, r.emit))
+	if err == nil && r.chain != nil {
+		r.chain.Defer(ctx, r.chain.deferral, r.chain.behind)
+	}
 	if errors.Is(err, slurm.ErrCancelled) {
 		r.emit(Event{Kind: "requeue", Text: err.Error()})
 		return nil

@@ -75,6 +75,7 @@ type Config struct {
 	SameNodes  bool          // the next allocation has these nodes and their disks, so a stop need not drain
 	TakeOver   bool          // from the allocation that has the job, if any
 	Chain      bool          // submit a Slurm job that takes over from this one; implies Requeue
+	Successors int           // to keep in the queue; 0: one, from ChainAhead on
 	ChainAhead time.Duration // of the time at which the job would stop to drain; 0: a tenth of the allocation
 
 	Notify      string        // a command for sh, which is run when the job has ended or needs a person
@@ -162,14 +163,18 @@ func (r *runner) runInAllocation(ctx context.Context) (Result, error) {
 			return *cmp.Or(stopped, &Result{}), err
 		}
 	}
+	var result Result
+	var err error
 	if r.Chain {
-		if unwanted, err := r.joinChain(ctx); unwanted != nil || err != nil {
-			return *cmp.Or(unwanted, &Result{}), err
-		}
+		result, err = runInTurn(ctx, r)
+	} else {
+		result, err = r.runOnceStoreAnswers(ctx)
 	}
-	result, err := r.runOnceStoreAnswers(ctx)
 	r.lookForStoredHalt(ctx, &result)
 	result, err = r.leave(ctx, result, err)
+	if ctx.Err() == nil {
+		r.chain.end(ctx, result, err)
+	}
 	if errors.Is(context.Cause(ctx), errReplaced) {
 		return Result{Outcome: GaveUp, Reason: errReplaced.Error(), Launches: result.Launches, Ousted: true}, nil
 	} else if ctx.Err() != nil {

@@ -80,7 +80,12 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	if r.site, err = openSite(ctx, &r.Config, r.emit); err != nil {
 		return Result{}, err
 	}
-	defer r.site.close()
+	orderly := false
+	defer func() {
+		if r.site.close(); orderly {
+			endLease(ctx, r.Store, r.site.allocation)
+		}
+	}()
 	r.store, r.lastSet, r.nodes = r.Store, r.site.lastSet.Load, len(r.site.hosts())
 	if r.client, err = operator.Dial(ctx, r.Store); err != nil {
 		return Result{}, err
@@ -91,6 +96,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 			return *cmp.Or(result, &Result{}), err
 		}
 	}
+	r.chain.enter(ctx)
 	before, strays, err := r.lastRun(ctx)
 	if err != nil {
 		return Result{}, err
@@ -113,9 +119,10 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	if heldBack := result.Launches == 0 && r.site.agents.awaitStep(); heldBack && result.Starved {
 		result.Requeue = true
 	}
-	r.chain.end(ctx, result.Heir)
-	defer r.chain.wait()
-	return r.conclude(ctx, s, result, err)
+	r.chain.stopping(ctx, result)
+	result, err = r.conclude(ctx, s, result, err)
+	orderly = err == nil && r.site.agents != nil && !result.Ousted && !result.Elsewhere && !s.LeavesStrays()
+	return result, err
 }
 
 func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result, error) {
@@ -276,7 +283,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 				_, _ = client.Do(ctx, c)
 			})
 		}
-		r.chain.heed(ctx, d)
+		r.chain.heed(ctx, d, s.History())
 		if d.Kill || o.Exit != nil {
 			r.end(ctx, job, o.Status, &background)
 			job, ended = nil, job

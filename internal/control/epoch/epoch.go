@@ -154,7 +154,7 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 // little: a firewall refuses for a living agent, and another machine's loopback address means this one here.
 func (w *Watcher) lapsed(ctx context.Context, still time.Duration, ours bool) bool {
 	switch {
-	case w.entry.Number == 0, w.entry.Vacant && still > 0, still > w.lasts()+w.Leeway:
+	case w.entry.Number == 0, (w.entry.Vacant || w.lease.Ended) && still > 0, still > w.lasts()+w.Leeway:
 		return true
 	case w.Dead == nil, still <= 0:
 		return false

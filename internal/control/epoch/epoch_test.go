@@ -46,6 +46,20 @@ func TestALeaseLapsesOnlyWhileItStandsStill(t *testing.T) {
 	require.ErrorIs(t, ledger.Check(t.Context(), leader.Store, first.Entry), ledger.ErrFenced)
 }
 
+func TestAnEndedLeaseIsNotWaitedForUnlessItsLeaderGoesOn(t *testing.T) {
+	for _, goesOn := range []bool{false, true} {
+		dir := t.TempDir()
+		leader, next := watcher(t, dir, "a"), watcher(t, dir, "b")
+		first := look(t, leader, 0)
+		require.NoError(t, ledger.EndLease(t.Context(), leader.Store, first.Entry))
+		if goesOn {
+			require.NoError(t, ledger.Renew(t.Context(), leader.Store, first.Entry, &pb.Lease{Beat: 1}))
+		}
+		look(t, next, 0)
+		require.Equal(t, goesOn, look(t, next, time.Second).Claimed.State == nil)
+	}
+}
+
 func TestAStoreThatHasLostItsLogIsNotTakenForNew(t *testing.T) {
 	w := watcher(t, t.TempDir(), "a")
 	require.NoError(t, w.Store.Put(t.Context(), ledger.Dir(7, 8)+"/manifest-7", strings.NewReader("data")))

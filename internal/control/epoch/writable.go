@@ -32,7 +32,7 @@ func (w *Watcher) firstWrite(ctx context.Context, now time.Time) {
 
 // couldRenew reports whether the epoch's leader would have renewed its lease by now, had it been alive.
 func (w *Watcher) couldRenew(ctx context.Context, now time.Time) (bool, error) {
-	if !w.contests() || w.votersGone(ctx) {
+	if !w.contests() || w.lease.Ended || w.votersGone(ctx) {
 		return true, nil
 	}
 	if !w.wrote.IsZero() && now.Sub(w.wrote) > w.pace().Lease() {

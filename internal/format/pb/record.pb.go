@@ -2412,6 +2412,7 @@ type Lease struct {
 	Idle          bool                   `protobuf:"varint,5,opt,name=idle,proto3" json:"idle,omitempty"`                      // the leader hears just half of the nodes, and they have no whole run, so an agent with a new run may claim
 	Allocation    string                 `protobuf:"bytes,6,opt,name=allocation,proto3" json:"allocation,omitempty"`           // absent up to release 0.4.0, whose agents take no datagrams
 	Timesheet     *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`           // as of this renewal
+	Ended         bool                   `protobuf:"varint,270,opt,name=ended,proto3" json:"ended,omitempty"`                  // `kedge run` has ended the job and these agents, so the next need not wait
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2493,6 +2494,13 @@ func (x *Lease) GetTimesheet() *Timesheet {
 		return x.Timesheet
 	}
 	return nil
+}
+
+func (x *Lease) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
 }
 
 var File_record_proto protoreflect.FileDescriptor
@@ -2747,7 +2755,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x04R\x06newest\x12\x12\n" +
 	"\x04kept\x18\x03 \x03(\x04R\x04kept\x12\x18\n" +
-	"\aunasked\x18\x04 \x01(\bR\aunasked\"\xcd\x01\n" +
+	"\aunasked\x18\x04 \x01(\bR\aunasked\"\xe4\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x1c\n" +
@@ -2757,7 +2765,8 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"allocation\x18\x06 \x01(\tR\n" +
 	"allocation\x12/\n" +
-	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheetB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12\x15\n" +
+	"\x05ended\x18\x8e\x02 \x01(\bR\x05endedB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once

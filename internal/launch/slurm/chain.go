@@ -6,15 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/launch/supervisor"
-	"halyard.example/kedge/internal/launch/waits"
 )
 
 // linkMark starts the last line of a successor's script. A variable would also reach the jobs that the script submits.
@@ -25,6 +23,7 @@ type link struct {
 	Follows string   // the allocation
 	Words   []string // its store and command
 	Request request
+	InTurn  bool // the store says whose turn it is; a job of release 0.6.0 just waits for the one that it has submitted
 }
 
 // Chain is this batch job's part in a chain, of which each job submits the next.
@@ -32,12 +31,12 @@ type Chain struct {
 	Undone         []string // the variables that the script has extended a second time, and that have their predecessor's values again
 	own, inherited link
 	script         string
-	next           string // the successor's ID, while it may be in the queue
+	self           *Self
 }
 
 // OpenChain learns how this job was submitted. The words are those that its successor must have too.
 // holder returns the allocation that last had a store.
-func OpenChain(ctx context.Context, p Patience, words []string, holder func(store string) string) (*Chain, error) {
+func OpenChain(ctx context.Context, self *Self, p Patience, words []string, holder func(store string) string) (*Chain, error) {
 	if envInt("SLURM_HET_SIZE") > 1 {
 		return nil, errcode.New(errcode.Invalid, "--chain cannot submit a heterogeneous job; use --requeue, or submit the next job yourself, with --take-over")
 	}
@@ -49,9 +48,9 @@ func OpenChain(ctx context.Context, p Patience, words []string, holder func(stor
 	if !strings.HasPrefix(script, "#!") {
 		return nil, errors.Join(errcode.New(errcode.Invalid, "--chain works only in a Slurm batch job, and Slurm gives no script for this one"), err)
 	}
-	c := &Chain{own: link{Follows: allocationName(), Words: words}, script: script}
+	c := &Chain{own: link{Follows: allocationName(), Words: words, InTurn: true}, script: script, self: self}
 	if at := strings.LastIndex(script, linkMark); at < 0 {
-		c.own.Request, err = askRequest(ctx, p)
+		c.own.Request = requestOfArgs(self.first.command)
 	} else {
 		err = json.Unmarshal([]byte(script[at+len(linkMark):]), &c.inherited)
 		c.script, c.own.Request = script[:at], c.inherited.Request
@@ -68,7 +67,7 @@ func OpenChain(ctx context.Context, p Patience, words []string, holder func(stor
 	}
 	if i := slices.IndexFunc(uses, func(w string) bool { return strings.Contains(w, " ") && strings.Contains(given, " "+w+" ") }); err == nil && i >= 0 && !c.own.Request.Exact {
 		err = errcode.New(errcode.Invalid, "--chain cannot pass on the script's argument %q, since Slurm shows it as several; put it in the script or the environment, or leave out the exec before kedge run", uses[i])
-	} else if err == nil && c.Predecessor() != "" && !sameWords(c.inherited, c.own) {
+	} else if err == nil && c.inherited.Follows != "" && envInt("SLURM_RESTART_COUNT") == 0 && !sameWords(c.inherited, c.own) {
 		err = errcode.New(errcode.Invalid, "this job was to go on with %q, and has %q instead. Slurm does not pass on all arguments of a script, "+
 			"so put them in the script or the environment", c.inherited.Words, words)
 	}
@@ -83,17 +82,47 @@ func sameWords(before, now link) bool {
 	return slices.EqualFunc(before.Words, now.Words, func(a, b string) bool { return plain.Replace(a) == plain.Replace(b) })
 }
 
-// Predecessor returns the allocation that has submitted this one. A job that was requeued has none.
-func (c *Chain) Predecessor() string {
-	if envInt("SLURM_RESTART_COUNT") > 0 {
-		return ""
-	}
-	return c.inherited.Follows
+// IsFirst reports whether the user has submitted this job, and it runs for the first time.
+func (c *Chain) IsFirst() bool {
+	return c.inherited.Follows == "" && envInt("SLURM_RESTART_COUNT") == 0
 }
 
-// Submit puts the successor in the queue, and returns its ID. It is tried only once: a try that
-// seems to fail may have worked, and a successor that nobody cancels leaves by itself.
-func (c *Chain) Submit(ctx context.Context) (string, error) {
+// Predecessor returns the allocation that has submitted this one, and whether that calls for an heir without telling the store.
+func (c *Chain) Predecessor() (allocation string, calls bool) {
+	return c.inherited.Follows, c.inherited.Follows != "" && !c.inherited.InTurn && envInt("SLURM_RESTART_COUNT") == 0
+}
+
+// Submit puts a successor in the queue, and returns its ID. A try that seems to fail may have worked, but one successor more does no harm.
+func (c *Chain) Submit(ctx context.Context, p Patience) (id string, err error) {
+	if c.own.Request.Options == nil {
+		if err := c.own.Request.askOptions(ctx, p, c.script); err != nil {
+			return "", err
+		}
+	}
+	const mostTries = 5
+	tries := 0
+	p.Limit = 0 // a refusal, as for a limit on queued jobs, stands
+	err = p.insist(ctx, func(ctx context.Context) (err error) {
+		ctx = context.WithoutCancel(ctx) // an sbatch that was cut short might leave a job of which nobody knows
+		if id, err = c.submit(ctx, os.Getenv("SLURM_JOB_NODELIST")); err != nil && tooFewNodes.MatchString(err.Error()) {
+			id, err = c.submit(ctx, "") // it can still follow this job on the same nodes
+		}
+		if err != nil && !unreached.MatchString(err.Error()) {
+			if tries++; tries == mostTries {
+				return final{err}
+			}
+		}
+		return err
+	})
+	return id, err
+}
+
+var (
+	unreached   = regexp.MustCompile(`(?i)connect failure`) // which cannot have left a job
+	tooFewNodes = regexp.MustCompile(`(?i)node configuration is not available|node count`)
+)
+
+func (c *Chain) submit(ctx context.Context, avoided string) (string, error) {
 	script, err := os.CreateTemp("", "kedge-chain-")
 	if err != nil {
 		return "", err
@@ -107,29 +136,12 @@ func (c *Chain) Submit(ctx context.Context) (string, error) {
 	}
 	_, earliest := eldest()
 	env := append(successorEnv(earliest), describeValues(os.Environ()))
-	out, err := commandIn(ctx, submitDir(), env, "sbatch", c.own.Request.sbatch(jobID(), os.Getenv("SLURM_JOB_NODELIST"), script.Name())...)
+	out, err := commandIn(ctx, submitDir(), env, "sbatch", c.own.Request.sbatch(jobID(), avoided, script.Name())...)
 	if err != nil {
 		return "", err
 	}
-	c.next, _, _ = strings.Cut(strings.TrimSpace(out), ";") // a cluster's name may follow
-	return c.next, nil
-}
-
-// Leads reports whether an allocation is the successor's.
-func (c *Chain) Leads(allocation string) bool {
-	id, _ := splitName(allocation)
-	return id != "" && id == c.next
-}
-
-// Cancel ends the successor, and returns its ID if there was one. It waits up to limit for a controller that is away.
-func (c *Chain) Cancel(ctx context.Context, limit time.Duration) (id string, err error) {
-	id, c.next = c.next, ""
-	for began := time.Now(); id != ""; rpc.Sleep(ctx, waits.RetryEvery) {
-		if _, err = command(ctx, "scancel", "--quiet", id); err == nil || time.Since(began) > limit || ctx.Err() != nil {
-			break
-		}
-	}
-	return id, err
+	id, _, _ := strings.Cut(strings.TrimSpace(out), ";") // a cluster's name may follow
+	return id, nil
 }
 
 func allocationName() string {

@@ -11,11 +11,15 @@ import (
 
 func TestASuccessorIsSubmittedAsItsJobWas(t *testing.T) {
 	shown := map[string]string{"Name": "a b", "WorkDir": "/w", "STDOUT": "/w/slurm-7.out", "STDERR": "/w/%j.err", "ExcNodes": "n9", "OverSubscribe": "NO",
-		"tres-per-node": "gres:gpu:4,gres/nic:1", "CoreSpec": "2", "Command": "/no/job.sh x y"}
+		"tres-per-node": "gres:gpu:4,gres/nic:1", "CoreSpec": "2"}
 	env := map[string]string{"SLURM_JOB_ID": "7", "SLURM_JOB_NUM_NODES": "2", "SLURM_MEM_PER_NODE": "1024"}
-	args := requestFrom(shown, func(name string) string { return env[name] }).sbatch("7", "n[0-1]", "copy")
+	r := requestFrom(shown, func(name string) string { return env[name] })
+	r.Args = scriptArgs("/no/job.sh x y")
+	args := r.sbatch("7", "n[0-1]", "copy")
 	require.Equal(t, "--job-name=a b|--chdir=/w|--error=/w/%j.err|--nodes=2|--mem=1024|--gres=gpu:4,nic:1|--core-spec=2|--exclusive|"+
-		"--parsable|--dependency=after:7|--exclude=n9,n[0-1]|--export=ALL|--open-mode=append|--no-kill|--requeue|copy|x|y", strings.Join(args, "|"))
+		"--parsable|--dependency=after:7|--exclude=n9|--export=ALL|--open-mode=append|--no-kill|--requeue|copy|x|y", strings.Join(args, "|"))
+	r.Options = nil // so that it may share nodes with other jobs
+	require.Contains(t, r.sbatch("7", "n[0-1]", "copy"), "--exclude=n9,n[0-1]")
 }
 
 func TestOnlyTheJobsIDMayChangeInASuccessorsCommand(t *testing.T) {

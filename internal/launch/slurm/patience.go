@@ -26,6 +26,7 @@ var (
 	// away matches what Slurm's commands say when they have had no answer.
 	away = regexp.MustCompile(`(?i)unable to contact slurm controller|timed out|zero bytes were transmitted|connection (refused|reset|failure)|` +
 		`standby mode|temporarily unavailable|rate limit|try again`)
+	unknownJob = regexp.MustCompile(`(?i)invalid job id`)
 	// lasting matches ESLURM_INVALID_JOB_ID, ESLURM_DISABLED and ESLURM_BATCH_ONLY.
 	lasting = regexp.MustCompile(`(?i)invalid job id|presently disabled|only batch jobs`)
 )

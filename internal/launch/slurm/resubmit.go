@@ -21,7 +21,7 @@ type request struct {
 // shownOptions pairs fields of squeue with options of sbatch.
 var shownOptions = [][2]string{
 	{"Name", "job-name"}, {"Account", "account"}, {"Partition", "partition"}, {"QOS", "qos"}, {"Reservation", "reservation"}, {"WCKey", "wckey"},
-	{"TimeLimit", "time"}, {"Feature", "constraint"}, {"Licenses", "licenses"}, {"Network", "network"}, {"Comment", "comment"}, {"Nice", "nice"},
+	{"TimeLimit", "time"}, {"MinTime", "time-min"}, {"Feature", "constraint"}, {"Licenses", "licenses"}, {"Network", "network"}, {"Comment", "comment"}, {"Nice", "nice"},
 	{"WorkDir", "chdir"}, {"STDIN", "input"}, {"STDOUT", "output"}, {"STDERR", "error"},
 }
 
@@ -33,9 +33,19 @@ var exportedOptions = [][2]string{
 	{"ARRAY_TASK_ID", "array"},
 }
 
-var otherFields = []string{"ExcNodes", "OverSubscribe", "Contiguous", "CoreSpec", "tres-per-node", "Command"}
+var otherFields = []string{"ExcNodes", "OverSubscribe", "Contiguous", "CoreSpec", "tres-per-node"}
 
-func askRequest(ctx context.Context, p Patience) (request, error) {
+// requestOfArgs returns a request whose options have yet to be asked for. Slurm has shown command.
+func requestOfArgs(command string) request {
+	if args, known := shellsArgs(); known {
+		return request{Args: args, Exact: true}
+	}
+	return request{Args: scriptArgs(command)}
+}
+
+var timeDirective = regexp.MustCompile(`(?m)^#SBATCH\s(?:[^#\n]*\s)?(?:-t|--time[=\s])`)
+
+func (r *request) askOptions(ctx context.Context, p Patience, script string) error {
 	names := slices.Clone(otherFields)
 	for _, o := range shownOptions {
 		names = append(names, o[0])
@@ -44,9 +54,9 @@ func askRequest(ctx context.Context, p Patience) (request, error) {
 	out, err := p.output(ctx, "squeue", "--local", "--noheader", "--Format="+strings.Join(names, ":"+separator+",")+":"+separator, "--jobs="+jobID())
 	values := strings.Split(out, separator)
 	if err != nil {
-		return request{}, err
+		return err
 	} else if len(values) != len(names)+1 {
-		return request{}, fmt.Errorf("--chain cannot tell this job's options from squeue's answer, %q", out)
+		return fmt.Errorf("--chain cannot tell this job's options from squeue's answer, %q", out)
 	}
 	shown := map[string]string{}
 	for i, name := range names {
@@ -54,11 +64,15 @@ func askRequest(ctx context.Context, p Patience) (request, error) {
 			shown[name] = value
 		}
 	}
-	r := requestFrom(shown, os.Getenv)
-	if args, known := shellsArgs(); known {
-		r.Args, r.Exact = args, true
+	// Slurm shows the time that it has granted a job with --time-min, which the next need not be held to.
+	if least := shown["MinTime"]; least == "" || least == "0:00" {
+		delete(shown, "MinTime")
+	} else if timeDirective.MatchString(script) {
+		delete(shown, "TimeLimit")
 	}
-	return r, nil
+	asked := requestFrom(shown, os.Getenv)
+	r.Options, r.Exclude = asked.Options, asked.Exclude
+	return nil
 }
 
 // shellsArgs returns the script's arguments, unless its shell has become another program.
@@ -73,7 +87,7 @@ func shellsArgs() (args []string, known bool) {
 var gresPrefix = regexp.MustCompile(`(^|,)gres[:/]`)
 
 func requestFrom(shown map[string]string, getenv func(string) string) request {
-	r := request{Exclude: shown["ExcNodes"], Args: scriptArgs(shown["Command"])}
+	r := request{Exclude: shown["ExcNodes"]}
 	add := func(option, value string) {
 		if value != "" {
 			r.Options = append(r.Options, "--"+option+"="+value)
@@ -123,7 +137,13 @@ func scriptArgs(line string) []string {
 // at once, and replaces any of the script's own. The two jobs may share a log, but a node can have only one agent.
 // The environment has been through the first job's --export already.
 func (r request) sbatch(job, nodes, script string) []string {
-	own := []string{"--parsable", "--dependency=after:" + job, "--exclude=" + strings.Trim(r.Exclude+","+nodes, ","),
-		"--export=ALL", "--open-mode=append", "--no-kill", "--requeue", script}
+	own := []string{"--parsable", "--dependency=after:" + job}
+	if slices.Contains(r.Options, "--exclusive") { // so Slurm may plan to give it these nodes, once they are free
+		nodes = ""
+	}
+	if excluded := strings.Trim(r.Exclude+","+nodes, ","); excluded != "" {
+		own = append(own, "--exclude="+excluded)
+	}
+	own = append(own, "--export=ALL", "--open-mode=append", "--no-kill", "--requeue", script)
 	return slices.Concat(r.Options, own, r.Args)
 }

@@ -61,3 +61,7 @@ func noteSettings(text string, settings map[string]string) {
 		}
 	}
 }
+
+func hasAccounting(settings map[string]string) bool {
+	return strings.HasSuffix(settings["accountingstoragetype"], "slurmdbd")
+}

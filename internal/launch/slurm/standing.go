@@ -14,18 +14,22 @@ import (
 
 // standing is all that Slurm says of this job. The zero value is for one that it does not list, which is taken to run.
 type standing struct {
-	listed   bool
-	restarts int
-	requeued bool // so the job's ID now names its next allocation
-	running  bool
-	ending   bool // for any reason
-	ended    bool // and not by its time limit
-	failed   bool // by the death of its script
+	listed        bool
+	restarts      int
+	state, reason string
+	requeued      bool // so the job's ID now names its next allocation
+	running       bool
+	ending        bool // for any reason
+	ended         bool // and not by its time limit
+	failed        bool // by the death of its script
 
 	inArray, batch, requeueable bool
 
-	preemptedAt, endsAt int64    // in Unix seconds, and 0 if Slurm gives none
-	hosts               []string // that this allocation still has: none once the job has been requeued
+	preemptedAt, endsAt    int64 // in Unix seconds, and 0 if Slurm gives none
+	submittedAt, startedAt int64
+	command                string // the script's path, and on older releases its arguments
+	excluded               []string
+	hosts                  []string // that this allocation still has: none once the job has been requeued
 }
 
 // askStanding is the one question about this job. It takes a single call to the controller, where squeue takes two or three.
@@ -40,6 +44,7 @@ func askStanding(ctx context.Context) (standing, error) {
 var (
 	recordStart = regexp.MustCompile(`(?m)^JobId=`)
 	recordField = regexp.MustCompile(`(?:^|\s)(\w+)=(\S*)`)
+	commandLine = regexp.MustCompile(`(?m)^ +Command=(.*)`)
 	// scriptDied matches the reasons that Slurm gives for that. Its shell may outlive its last command by a moment.
 	scriptDied = regexp.MustCompile(`^(JobLaunchFailure|RaisedSignal|NonZeroExitCode)`)
 )
@@ -65,6 +70,9 @@ func standingIn(listing, id string) (s standing, err error) {
 		}
 		if !s.listed { // the first component speaks for all
 			s = standingOf(job)
+			if match := commandLine.FindStringSubmatch(record); match != nil {
+				s.command = match[1]
+			}
 		}
 		if end := unixOf(job["EndTime"]); end > 0 && (s.endsAt == 0 || end < s.endsAt) {
 			s.endsAt = end
@@ -82,7 +90,13 @@ func standingIn(listing, id string) (s standing, err error) {
 func standingOf(job map[string]string) standing {
 	restarts, _ := strconv.Atoi(job["Restarts"])
 	ending := job["JobState"] == "COMPLETING" || job["JobState"] == "CANCELLED"
+	var excluded []string
+	if list := job["ExcNodeList"]; list != "(null)" {
+		excluded, _ = topology.Expand(list) // it only saves time
+	}
 	return standing{
+		state: job["JobState"], reason: job["Reason"], excluded: excluded,
+		submittedAt: unixOf(job["SubmitTime"]), startedAt: unixOf(job["StartTime"]),
 		listed: true, restarts: restarts, requeued: restarts > envInt("SLURM_RESTART_COUNT"),
 		running: job["JobState"] == "RUNNING", ending: ending, ended: ending && job["Reason"] != "TimeLimit",
 		failed:  ending && scriptDied.MatchString(job["Reason"]),

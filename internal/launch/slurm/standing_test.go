@@ -24,7 +24,7 @@ JobId=9 HetJobId=7 JobName=a
    NodeList=m0
 `, "7")
 	require.NoError(t, err)
-	require.Equal(t, standing{listed: true, running: true, batch: true, endsAt: 200, hosts: []string{"n0", "n1", "m0"}}, job)
+	require.Equal(t, standing{listed: true, state: "RUNNING", reason: "None", startedAt: 100, excluded: []string{"y"}, running: true, batch: true, endsAt: 200, hosts: []string{"n0", "n1", "m0"}}, job)
 }
 
 func TestARemovedNodeStaysRemoved(t *testing.T) {

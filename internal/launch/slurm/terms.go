@@ -67,7 +67,7 @@ func hasNoKill(ctx context.Context) (has, known bool) {
 	}
 	if strings.Contains(script, linkMark) { // Kedge has submitted it
 		return true, true
-	} else if !strings.HasSuffix(settings["accountingstoragetype"], "slurmdbd") {
+	} else if !hasAccounting(settings) {
 		return has, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)

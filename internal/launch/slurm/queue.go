@@ -1,0 +1,139 @@
+package slurm
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/base/topology"
+	"halyard.example/kedge/internal/launch/turns"
+	"halyard.example/kedge/internal/launch/waits"
+)
+
+// Newcomer describes this allocation to its chain.
+func (c *Chain) Newcomer() turns.Newcomer {
+	job := c.self.first
+	own := turns.Member{Allocation: allocationName(), Job: os.Getenv("SLURM_JOB_ID"), Nodes: os.Getenv("SLURM_JOB_NODELIST"), Words: c.own.Words, Began: time.Unix(job.startedAt, 0)}
+	if job.endsAt > 0 {
+		own.End = time.Unix(job.endsAt, 0)
+	}
+	return turns.Newcomer{Member: own, Submitted: time.Unix(job.submittedAt+1, 0), // Slurm drops the fractions
+		Shares: func(m turns.Member) bool {
+			theirs, _ := topology.Expand(m.Nodes) // the hand-over itself refuses a shared node too
+			return len(without(theirs, job.hosts)) < len(theirs)
+		},
+		Repeats: func(m turns.Member) bool { return sameWords(link{Follows: m.Allocation, Words: m.Words}, c.own) },
+	}
+}
+
+// Cluster names the Slurm whose jobs a chain has.
+func Cluster() string { return os.Getenv("SLURM_CLUSTER_NAME") }
+
+// EndOf asks what has become of another allocation, and when. The controller forgets a job after minutes, and accounting then may know.
+func EndOf(ctx context.Context, p Patience, allocation string) (turns.Fate, time.Time, error) {
+	id, restarts := splitName(allocation)
+	listing, err := p.output(ctx, "scontrol", "--local", "show", "job", id)
+	if err != nil && !unknownJob.MatchString(err.Error()) {
+		return turns.Alive, time.Time{}, err
+	}
+	job, _ := standingIn(listing, id) // its nodes do not matter
+	if !job.listed && hasAccounting(siteSettings()) {
+		record, _ := Patience{Limit: waits.SlurmEvery}.output(ctx, "sacct", "--noheader", "--parsable2", "--allocations", "--format=JobIDRaw,State,End", "--jobs="+id)
+		for line := range strings.Lines(record) {
+			if fields := strings.Split(strings.TrimSpace(line), "|"); len(fields) == 3 && fields[0] == id && unixOf(fields[2]) > 0 {
+				state, _, _ := strings.Cut(fields[1], " ") // as in "CANCELLED by 1000"
+				job = standing{listed: true, restarts: restarts, state: state, endsAt: unixOf(fields[2])}
+			}
+		}
+	}
+	return job.fate(restarts), time.Unix(job.endsAt+1, 0), ctx.Err() // Slurm drops the fractions
+}
+
+// fate is that of the job's allocation with so many restarts before it.
+func (s standing) fate(restarts int) turns.Fate {
+	switch {
+	case !s.listed:
+		return turns.Forgotten
+	case s.state == "COMPLETING":
+		return turns.Alive
+	case s.restarts != restarts:
+		return turns.Lost
+	case s.state == "CANCELLED" && s.preemptedAt == 0:
+		return turns.Cancelled
+	case slices.Contains([]string{"CANCELLED", "COMPLETED", "FAILED", "NODE_FAIL", "BOOT_FAIL", "TIMEOUT", "DEADLINE", "OUT_OF_MEMORY", "PREEMPTED"}, s.state):
+		return turns.Lost
+	}
+	return turns.Alive
+}
+
+// IsEndedBySite reports whether a signal to this job is known to be no person's wish that it end: Slurm has requeued or preempted it, or its time is up.
+func IsEndedBySite(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+	defer cancel()
+	job, _ := askStanding(ctx)
+	return job.requeued || job.ending && !job.ended || job.preemptedAt > 0 && (!job.ending || job.preemptedAtOnce())
+}
+
+// Waiting returns those of some jobs that are in the queue, or are on their way in or out of it.
+func Waiting(ctx context.Context, p Patience, ids []string) ([]string, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	// squeue fails if it has forgotten the only job that it is asked for.
+	out, err := p.output(ctx, "squeue", "--local", "--noheader", "--Format=JobID:", "--jobs="+strings.Join(ids, ",")+","+os.Getenv("SLURM_JOB_ID"))
+	return without(ids, without(ids, strings.Fields(out))), err
+}
+
+// Cancel ends other jobs of the chain.
+func Cancel(ctx context.Context, p Patience, ids ...string) error {
+	_, err := p.output(ctx, "scancel", append([]string{"--quiet"}, ids...)...)
+	return err
+}
+
+// JobOf returns the ID of an allocation's job.
+func JobOf(allocation string) string {
+	id, _ := splitName(allocation)
+	return id
+}
+
+// Welcome lets queued jobs start at once, and on this job's nodes. It only saves time, so each is tried once.
+func (c *Chain) Welcome(ctx context.Context, ids []string) {
+	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+	defer cancel()
+	for _, id := range ids {
+		listing, _ := command(ctx, "scontrol", "--local", "show", "job", id)
+		job, _ := standingIn(listing, id)
+		var changes []string
+		if job.reason == "BeginTime" && job.startedAt > time.Now().Add(leastDeferral).Unix() { // any sooner is Slurm's own pause after a requeue
+			changes = append(changes, "StartTime=now")
+		}
+		if kept := without(job.excluded, c.self.first.hosts); len(kept) < len(job.excluded) {
+			changes = append(changes, "ExcNodeList="+topology.Fold(kept))
+		}
+		if job.state == "PENDING" && changes != nil {
+			_, _ = command(ctx, "scontrol", append([]string{"update", "JobId=" + id}, changes...)...)
+		}
+	}
+}
+
+// leastDeferral is more than the pause that Slurm makes by default before it starts a requeued job.
+const leastDeferral = 3 * time.Minute
+
+// Defer keeps this job, which has been requeued, from starting for a while, and from the holder's nodes if it has had some of those.
+// Slurm is about to kill this process, so it is tried only briefly.
+func (c *Chain) Defer(ctx context.Context, while time.Duration, holder turns.Member) {
+	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+	defer cancel()
+	update := func(change string) {
+		_, _ = Patience{Limit: waits.RetryEvery}.output(ctx, "scontrol", "update", "JobId="+jobID(), change) // it only saves starts
+	}
+	if while > leastDeferral {
+		update(fmt.Sprint("StartTime=now+", int(while.Seconds())))
+	}
+	if c.Newcomer().Shares(holder) {
+		update("ExcNodeList=" + strings.Trim(topology.Fold(c.self.first.excluded)+","+holder.Nodes, ","))
+	}
+}
