@@ -190,7 +190,11 @@ A model judged each status from the entry's opening, the later entries, the manu
 |---|---|
 | [Handing the job from one allocation to the next](hand-over.md) | Stands |
 | [The launcher's side of a change of allocation](changing-allocation.md) | Stands |
-| [A chain of Slurm jobs](chains-in-slurm.md) | Stands |
+| [A chain of Slurm jobs](chains-in-slurm.md) | **Partly.** A late successor now stays: [several-successors](several-successors.md). |
+| [Several successors, and whose turn it is](several-successors.md) | Stands |
+| [Few calls to Slurm, and patience with it](calls-to-slurm.md) | Stands |
+| [The loss of `kedge run`, outside Slurm](losing-the-launcher.md) | Stands |
+| [A hook for people](telling-people.md) | Stands |
 | [Why a hand-over stands still](standing-still.md) | Record |
 
 ## The status and the plan

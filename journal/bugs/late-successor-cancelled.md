@@ -1,0 +1,9 @@
+# A chain could have only one successor, and cancelled it if it was late
+
+Scripts: `late-successor-cancelled.sh` and `successors-start-together.sh`, in `test/privileged/slurm`. A model found it by reading sites' guides.
+
+**How it showed.** At a site with long waits, every successor was cancelled, and the job queued again from the back. A second copy of the script that started early failed with status 10.
+
+**Fix.** See [the design](../several-successors.md).
+
+**Cost.** The successor of a job that was killed outright now resumes it, where it used to leave. `chain-leaves-no-orphan.sh` asked for that, and for the cancel of a late one, so it now asks for the new rules.
