@@ -18,6 +18,10 @@ The restore puts the month back, and the record also has the mark of whatever to
 
 This replaces the rule for numbered names. The first version also tried a month whose successor already had rows from before the set, when the two times fell in one tick. `TestSavedRowsOutliveAMoveAtAnyStageOfASave` found that.
 
+The first version also ended the launch at the first failed trial, so five outputs cost five launches and the job gave up (`many-months-on-trial`). It now ends at the next save, when all have been judged.
+
+Twelve Python models were then killed at random moments. They moved their month before the set, in its step or in the next, under a fixed or a numbered name, by a rename or a copy. All had the months of an unbroken run, after 86 resumes, of which 7 followed a failed trial.
+
 The price is that such a set needs its month's spare, as one in the middle of a month always did. Once a later set is saved, a rollback to it asks for the file.
 
 ## The order of names, from inotify
@@ -68,5 +72,5 @@ The test for rows that repeat can make no right program's header come twice, and
 
 ## Size
 
-The aim was to end below 6,992 lines in `watched` and 5,619 in the C outputs. It is missed: they have 7,843 and 5,741. The only code that a fix replaced was the rule for numbered months, about 40 lines.
+The aim was to end below 6,992 lines in `watched` and 5,619 in the C outputs. It is missed: they have 7,849 and 5,741. The only code that a fix replaced was the rule for numbered months, about 40 lines.
 [Two readings](trimming-the-watcher.md) had already found nothing that could go without a feature.

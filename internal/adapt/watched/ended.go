@@ -14,6 +14,7 @@ import (
 // A file may leave its name just after a set, with no later record. A program that resumes from that set may pack it again,
 // or may take it to be gone and begin the next month under its name. Only the program can show which.
 // So a restore puts the file back on trial. If it gets a later record, a sign says so, and the next launch does without it.
+// The launch ends only when it is about to save, since all its outputs then have a later record, and one launch settles them all.
 
 // ending is such a file on trial.
 type ending struct {
@@ -72,7 +73,9 @@ func (all endings) judge(w *watcher, output, file string) error {
 	for _, m := range e.counted {
 		err = cmp.Or(err, makeSparesDir(signOfStaying(output, m)), vfs.Sync(filepath.Dir(signOfStaying(output, m))))
 	}
-	return cmp.Or(err, fmt.Errorf("the program has added to %s, which it had moved away just after its last set, so the next launch begins without that file", output))
+	delete(all, output)
+	w.stayed = fmt.Errorf("the program has added to %s, which it had moved away just after its last set, so the next launch begins without that file", output)
+	return err
 }
 
 // carry has a set that is about to be saved go on with the trials.

@@ -56,8 +56,8 @@ func (r *rotations) look() (err error) {
 
 // cover follows the marking of a set's outputs, and has their rows in spares.
 func (r *rotations) cover(key string) (against string, err error) {
-	if err := cmp.Or(r.node.hiding.checkAdmitted(), r.look()); err != nil {
-		return "", err
+	if err := cmp.Or(r.node.hiding.checkAdmitted(), r.look()); err != nil || r.node.stayed != nil {
+		return "", cmp.Or(err, r.node.stayed)
 	}
 	// A file has not ended at a set if the next one under its name has rows from before that.
 	for output, m := range r.node.marks {

@@ -76,7 +76,8 @@ func (j *monthly) launch() error {
 	}
 	if err == nil && w.endings["log"] != nil { // this program does not move the month again, so its trial costs a launch
 		j.advance()
-		require.ErrorContains(j, w.trials.judge(), "the next launch begins without that file")
+		require.NoError(j, w.trials.judge())
+		require.ErrorContains(j, w.stayed, "the next launch begins without that file")
 		return j.launch()
 	}
 	return err

@@ -44,6 +44,7 @@ type watcher struct {
 	trials     trials
 	rotations  rotations
 	spares     spares
+	stayed     error // set once one of the endings has failed its trial
 	endings    endings
 	departures *departures   // nil unless this node listens
 	begun      chan struct{} // a new output has been heard of
@@ -317,7 +318,9 @@ func (w *watcher) list(ended bool) (r report, err error) {
 		if err = cmp.Or(w.hiding.checkRenamed(w), w.rotations.look(), w.trials.judge()); err == nil && w.LostNodes && l.floor != "" {
 			_, err = w.findCuts(l.floor) // no save may follow the last rows
 		}
-		w.spares.dropNeedless()
+		if err = cmp.Or(err, w.stayed); err == nil {
+			w.spares.dropNeedless()
+		}
 	}
 	return r, cmp.Or(err, w.last.check(ended && q.top == l.floor))
 }
