@@ -43,7 +43,8 @@ A rename needs only the directory, and a user cannot take that from another mach
 ## Plain gzip
 
 A name cannot be a plain file on the live nodes and unreachable on a lost one. `GZIP=-f` is refused by gzip, and a wrapper in `PATH` would miss absolute names and other packers.
-So the last try goes without hiding, whatever made the others fail. Deaths by a signal do not count, and a new node starts the count again. Only falling labels guard that launch.
+So the last try goes without hiding, whatever made the others fail. It does hide after a death by a signal. Only falling labels guard that launch.
+The first version counted the failures itself, and began again at each new node. The script then failed once the supervisor had learnt to evict a node whose ranks die first twice. The supervisor now says which try is the last. It may still blame a sound node for gzip's failures.
 To remember that it helped would save two launches each month, but one flaky crash would then end the hiding for good.
 
 ## A rewritten file of `--output`

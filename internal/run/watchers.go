@@ -44,35 +44,27 @@ const watchFailure = "--watch: "
 
 // roster remembers a watched job's launches.
 type roster struct {
-	names []string     // of the nodes that have run the program
-	vain  atomic.Int32 // how many launches in a row have failed by themselves with nothing saved, since the last new node
+	names     []string    // of the nodes that have run the program
+	wasKilled atomic.Bool // a signal has ended the last launch's program, so no link was the cause
 }
 
 // note takes a launch, and reports whether it lacks a node that may still have ranks.
 func (r *roster) note(p supervisor.Plan) bool {
-	known := len(r.names)
-	if known == 0 && p.Renew {
+	if len(r.names) == 0 && p.Renew {
 		r.names = []string{""} // for those of an earlier `kedge run`
 	}
 	for _, node := range p.Nodes {
 		r.names = append(r.names, node.Name)
 	}
 	slices.Sort(r.names)
-	if r.names = slices.Compact(r.names); len(r.names) > known {
-		r.vain.Store(0)
-	}
+	r.names = slices.Compact(r.names)
 	return len(r.names) > len(p.Nodes)
 }
 
-// noteEnd counts a launch that was not killed by a signal.
-func (r *roster) noteEnd(e supervisor.Exit, hasSaved bool) {
+func (r *roster) noteEnd(e supervisor.Exit) {
 	const signalled = 128 // as a shell gives it
-	hasGivenStatus := e.Code > 0 && e.Code < signalled
-	if hasSaved {
-		r.vain.Store(0)
-	} else if hasGivenStatus || strings.HasPrefix(e.Failure, watchFailure) {
-		r.vain.Add(1)
-	}
+	hasGivenStatus := e.Code >= 0 && e.Code < signalled
+	r.wasKilled.Store(!hasGivenStatus && !strings.HasPrefix(e.Failure, watchFailure))
 }
 
 // launchWatched returns a job that puts the checkpoint back, runs the program, and saves its sets.
@@ -85,9 +77,8 @@ func (s *site) launchWatched(p supervisor.Plan, env []string) *process.Job {
 		// At SIGTERM, srun would kill the watchers before they have given hidden outputs their names back.
 		w := &watchers{Job: process.New(process.Options{Gentle: true, Trusted: lostNodes && s.inSlurm(), Orphaned: s.slurm.Adopter()})}
 		defer w.stop()
-		before := s.lastSet.Load()
 		e := s.runWatched(ctx, w, p, env, lostNodes)
-		s.roster.noteEnd(e, s.lastSet.Load() != before)
+		s.roster.noteEnd(e)
 		// A relaunch need not wait for watchers that only read. With a node lost, they take seconds to end.
 		if e.Failure == "" || !w.reading {
 			w.stop()
@@ -116,7 +107,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 	lookouts, ended := s.postLookouts(ctx, p, env), ctx.Done()
 	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.Run, Store: s.Store, Files: files, Ranks: len(p.ByRank()),
 		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.turn(), LostNodes: lostNodes,
-		Unhidden: int(s.roster.vain.Load()) >= max(s.MaxFailures-1, 1), // it is the last try
+		Unhidden: p.LastTry && !s.roster.wasKilled.Load(),
 		Saving:   func(step int64, written time.Time) error { return s.noteSaving(ended, watchedSet{step, written}) },
 		Say:      func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
 	if err != nil {

@@ -75,6 +75,7 @@ func (j *monthly) launch() error {
 		_, err = w.observe(stepKey(j.saved), nil)
 	}
 	if err == nil && w.endings["log"] != nil { // this program does not move the month again, so its trial costs a launch
+		require.Zero(j, j.saved%monthSteps, "only a month that ends at the set is on trial")
 		j.advance()
 		require.NoError(j, w.trials.judge())
 		require.ErrorContains(j, w.stayed, "the next launch begins without that file")

@@ -151,6 +151,8 @@ type Plan struct {
 	Idle   []IdleNode
 	Counts []int // of each node's ranks
 	Renew  bool  // ranks of an earlier launch may still have a watched job's outputs open
+	// LastTry says that earlier launches have crashed, and that one more crash may end the job.
+	LastTry bool
 	// RollCall says that the idle nodes must be tried with a command, since their agents do not show which could have ranks.
 	RollCall bool
 	// Suspicious asks for the Origin of a failure even if the launcher's messages must be read for it.

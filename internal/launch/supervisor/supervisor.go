@@ -380,6 +380,7 @@ func (s *supervisor) launch() {
 		s.Reached = nil
 	}
 	p := &Plan{Run: s.runID(), Number: s.launches, Counts: s.layout.Counts, Nodes: s.layout.occupy(s.Status), Idle: s.layout.idle(s.Status), Renew: s.strays}
+	p.LastTry = s.crashes >= max(s.MaxFailures-1, 1)
 	p.RollCall = s.needsRollCall(p.Idle)
 	s.court.launch(p)
 	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, slices.Clone(p.Idle), "", p.Run
