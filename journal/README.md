@@ -235,7 +235,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A resumed launch finds its saved rows](seeding-a-launchs-file.md) | Stands |
 | [One opener for the notes beside users' files](one-opener-for-notes.md) | Stands |
 | [Trying to break the rules for users' files](breaking-the-rules-for-files.md) | Record |
-| [Observing what a program does to its files](observing-users-files.md) | **Replaced** by [watched-outputs-by-rule](watched-outputs-by-rule.md). Stands |
+| [Observing what a program does to its files](observing-users-files.md) | Stands |
 | [What the rules for outputs cost](what-the-rules-for-outputs-cost.md) | Record |
 
 ## Watched programs
