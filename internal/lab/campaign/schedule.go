@@ -14,7 +14,7 @@ const (
 	Silent   Harm = "silent node"   // it loses power, so nothing more is heard of it
 	Rack     Harm = "rack"          // all of its nodes fall silent
 	Crashing Harm = "crashing node" // any rank on it dies in its next step, and all else works
-	Slow     Harm = "slow node"     // a step takes slowFactor times as long on it
+	Slow     Harm = "slow node"     // a step takes slowFactor times as long on it, for a stray process
 	Row      Harm = "row of racks"  // they fall silent, and come back with their disks after Site.Outage
 	TooMany  Harm = "too many"      // one more node than there are spares falls silent, rack by rack
 	Launcher Harm = "launcher"      // the node of the job's script falls silent, so the scheduler ends the allocation

@@ -14,7 +14,7 @@ const (
 	// The step time is the median of this many spans between saves, each of leastSpan or more.
 	spans     = 3
 	leastSpan = time.Second
-	// A node is slow once it has lagged in this many exams in a row, and for leastLag.
+	// A node is slow once it has lagged in this many exams, and for leastLag.
 	lagExams = 3
 	leastLag = 10 * time.Second
 	// noticeable is the least change in the step time that is not put down to chance.
@@ -34,6 +34,7 @@ type pace struct {
 	examined time.Time // in this launch
 	usual    float64   // the least step time since the last exam in which no node lagged, or 0
 	lags     map[string]*lag
+	recheck  bool      // the steps have slowed, and one exam has found no cause
 	harmless time.Time // when nodes first lagged and the steps were no slower for it
 
 	before float64 // the step time with the nodes that are on trial
@@ -44,11 +45,17 @@ type lag struct {
 	since  time.Time
 	exams  int
 	factor float64 // the least
+	missed bool    // by the last exam, of which one is allowed for
 }
 
 func (p *pace) restart() { *p = pace{before: p.before, pause: p.pause} }
 
 func (p *pace) stepTime() float64 { return median(p.times) }
+
+// slowed goes by the last span alone, so that the exams begin at once.
+func (p *pace) slowed() bool {
+	return p.usual > 0 && p.times[len(p.times)-1] >= noticeable*noticeable*p.usual
+}
 
 // note reports whether a save has ended a span.
 func (p *pace) note(step int64, taken time.Time) bool {
@@ -92,8 +99,7 @@ func (j *Judge) Saved(now time.Time, s Save, spares func(nodes []string) bool) (
 	if len(p.lags) == 0 {
 		p.usual = min(p.usual, p.stepTime())
 	}
-	slowed := p.usual > 0 && p.times[len(p.times)-1] >= noticeable*noticeable*p.usual
-	return slowed || len(p.lags) > 0 || now.Sub(p.examined) >= checkUp
+	return p.slowed() || len(p.lags) > 0 || now.Sub(p.examined) >= checkUp
 }
 
 // Examined takes in the exams of a job that is computing.
@@ -108,9 +114,15 @@ func (j *Judge) Examined(now time.Time, exams map[string]*pb.Exam) {
 		if l == nil {
 			l = &lag{since: now, factor: factor}
 		}
-		l.exams, l.factor, lags[node] = l.exams+1, min(l.factor, factor), l
+		l.exams, l.factor, l.missed, lags[node] = l.exams+1, min(l.factor, factor), false, l
 	}
-	if p.examined, p.lags = now, lags; len(lags) == 0 {
+	for node, l := range p.lags {
+		if lags[node] == nil && !l.missed && l.exams > 1 {
+			l.missed, lags[node] = true, l
+		}
+	}
+	p.examined, p.lags = now, lags
+	if p.recheck = len(lags) == 0 && p.slowed() && !p.recheck; len(lags) == 0 && !p.recheck {
 		p.usual = p.stepTime()
 	}
 }
@@ -120,7 +132,7 @@ func (j *Judge) evictLaggards(now time.Time, s Save, spares func(nodes []string)
 	p := &j.pace
 	nodes, factor := slices.Sorted(maps.Keys(p.lags)), 0.0
 	for _, l := range p.lags {
-		if l.exams < lagExams || now.Sub(l.since) < leastLag {
+		if l.missed || l.exams < lagExams || now.Sub(l.since) < leastLag {
 			return false
 		}
 		factor = max(factor, l.factor)

@@ -9,11 +9,14 @@
 #include <inttypes.h>
 #include <math.h>
 #include <mpi.h>
+#include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -126,6 +129,28 @@ unsigned own_advice(void) {
   return worked_since_save >= (number("interval") ? number("interval") : daly) ? CHECKPOINT : 0;
 }
 
+static void *spin(void *core) {
+  sched_setaffinity(0, sizeof(cpu_set_t), core);
+  for (;;) continue;
+  return NULL;
+}
+
+/* A slept step would show no cause of its slowness. So on a slow node a thread really computes, and a stray process takes
+ * its share of that thread's core. Each level of niceness lowers a process's weight 1.25 times. */
+static void share_a_core(double factor) {
+  static cpu_set_t core;
+  if (CPU_COUNT(&core)) return;
+  CPU_SET(sched_getcpu(), &core);
+  int niceness = (int)lround(-log(factor - 1) / log(1.25));
+  pid_t self = getpid();
+  if (fork() == 0) {
+    if (prctl(PR_SET_PDEATHSIG, SIGKILL) || getppid() != self || nice(niceness) == -1) _exit(1);
+    spin(&core);
+  }
+  pthread_t thread;
+  require(pthread_create(&thread, NULL, spin, &core) == 0, "no thread");
+}
+
 /* A bad node has a file with the factor by which it is slow, or with 0 if it crashes its ranks. */
 static double slowness(void) {
   static char *path;
@@ -134,6 +159,7 @@ static double slowness(void) {
   FILE *file = fopen(path, "r");
   if (file) require(fscanf(file, "%lf", &factor) == 1 && fclose(file) == 0, path);
   if (factor == 0) raise(SIGBUS);
+  if (factor > 1) share_a_core(factor);
   return factor;
 }
 
