@@ -171,6 +171,8 @@ A model judged each status from the entry's opening, the later entries, the manu
 | Entry | Status |
 |---|---|
 | [Relaunching a job](launch.md) | Stands |
+| [Evicting bad nodes by experiment](bad-nodes.md) | Stands |
+| [Going on with fewer nodes](fewer-nodes.md) | Stands |
 | [Ending all that a launch has started](leftovers.md) | Stands |
 | [Judging the end of a job](judging-the-end-of-a-job.md) | **Partly.** Status 0 needs more evidence since [a-verdict-from-evidence](a-verdict-from-evidence.md). |
 | [A verdict from evidence](a-verdict-from-evidence.md) | Stands |

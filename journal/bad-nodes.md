@@ -1,0 +1,56 @@
+# Evicting bad nodes by experiment
+
+A node that killed every rank on it ended a job beside two idle spares, and [so did a hung slurmd](bugs/hung-slurmd-idles-spare.md). In the campaign's hard schedule, 0.6.0 needed a person for the crashing node and for the slow one. The leader could not help, since it sees only agents.
+
+## The shape
+
+Package `blame` is given failures, saves and exams, and returns verdicts. The supervisor then shows an evicted node as *sick*. The rules for sick nodes already replace one, keep it as the last spare and have an ensemble claim another, so placement gained no rule. An eviction is a swap, so it cannot use up the spares. For a crash or a hang it is also free, since the job is relaunched anyway. What a wrong one costs is a false accusation, and the rules below are mostly against that.
+
+The cases travel in the notice of `kedge run`, so the store log did not change.
+
+## Where a crash began
+
+| Evidence | Verdict |
+|---|---|
+| The leader's `rank-died` events | Their order is that of the reports' arrival, and they end with the epoch. |
+| Each agent's time of its first death, on the job's clock | Kept, but weak. Open MPI ends the other ranks so soon that in 29 of 30 crashes on a busy machine all four nodes were suspects, with deaths within 25 ms taken as one. A rank that dies before `kedge_open` shows only as a node with too few. |
+| What the launcher prints | Kept. Open MPI named the right rank in 38 of 40 crashes, and nothing in the others. |
+| The same from the first launch on | It would put a pipe and a regular expression into every healthy job. So the first crash has only the agents' word, and a later one that names a node among its suspects counts as the second. |
+
+At first, a crash that *might* have begun on the spare cleared the node. One run of the test with two bad nodes then gave up, because `mpirun` had named nobody. Now only a crash that names the spare clears it. The job's giving up clears whatever is still on trial.
+
+The design asked for two crashes with no save between. A node that crashes every half hour would then never go, so two at any distance suffice. But a race that strikes any rank then got three of six nodes evicted in a day. Now the strikes must be more than chance gives, with C(failures, strikes) / nodes^(strikes-1) under a half, and a case is dropped when later failures elsewhere undo that.
+
+## Hangs and slow nodes
+
+Timing each checkpoint's copy was the first idea. It depends on the size of a shard, and compression depends on its land, so both measure uneven work. A rank's processor time says nothing either, since ranks that wait spin.
+
+So an agent makes an *exam* of one second, and only when asked: after a launch's first saves, when the steps have slowed by a fifth, once an hour, and before a hung job is ended. It reads what the kernel has denied the ranks, times a fixed sum on their cores, and asks their file system for its free space. None of that depends on the work. An exam at every save would read `/proc` 3,200 times on a node of 128 ranks, at moments that differ between nodes, which a coupled job pays for in full.
+
+A slow node was first compared with the step time at the last exam that found nothing. One noisy exam then made the slow pace the usual one, and hid the node for good, in one of the first five seeds. Now a rise is examined twice, one miss does not end a lag, and a lag that lasts an hour is tried whatever the steps were.
+
+**A stalled file** looks like a bad node, and the experiment cannot tell: the stall has to end some time, and then the eviction seems to have worked. With stalls of 5 to 35 minutes, 116 of 200 jobs ended with a node evicted. So a hang is no proof unless the rank was stopped, or only its node had lost the file system. Otherwise the node stays on trial, and nobody is told to report it.
+
+**Not found:** a node that is slow with no sign, as from its memory or its link. Trying the nodes a few at a time would take hundreds of relaunches at 2,048 nodes with nine spares, and every season's uneven work would set that off. The campaign's slow node had no sign at all, since all of its ranks slept alike. It now has a stray process on its core, and its steps are as long as before.
+
+## Over many seeds
+
+`go test ./internal/launch/supervisor -v -seeds 300` runs the real supervisor on 4 to 12 nodes with three spares, for up to a day of 15 s steps. Exams err by a tenth, and one in fifty by any amount.
+
+| Trouble in each of 300 jobs | Relaunches | Evictions | Evicted at the end |
+|---|---|---|---|
+| A node crashes at every launch | 600 | 300 | 300, all bad |
+| It crashes in one step of 100 | 600 | 300 | 300, all bad |
+| Two nodes crash | 1,138 | 600 | 600, all bad |
+| A node hangs | 600 | 300 | 300, all bad |
+| A node is 1.5 to 2.5 times slower | 300 | 300 | 300, all bad |
+| Uneven work that comes and goes | 0 | 0 | 0 |
+| The file system stalls | 3,620 | 0 | 0 |
+| One file stalls | 3,620 | 1,346 | 169, none called at fault |
+| A rank lags on any node | 833 | 833 | 33, whose trials were under way |
+| A rank always crashes | 806 | 300 | 0 |
+| All ranks always crash | 1,267 | 384 | 0 |
+| A rank crashes in one step of 200 | 7,087 | 1,119 | 48 |
+| Any rank crashes, in one step of 300 | 5,362 | 399 | 63 |
+
+Only the slow ones' evictions cause relaunches of their own. In the last two rows a good node stays evicted in one job of five or six, until its case expires. It is then a spare, and takes a dead node's place like any other.
