@@ -11,7 +11,7 @@ cat >job.sh <<'M'
 #SBATCH --time=12:00:00
 echo "$SLURM_JOB_ID" >>starts
 kedge run --chain --successors 2 -- srun sh -c 'exec ./stepper $((2 * $(wc -l <starts))) 100'
-touch ended.$SLURM_JOB_ID; sleep infinity
+[ "$SLURM_JOB_ID" != 2 ] || { touch ended.2; sleep infinity; }
 M
 queue_is() { [ "$({ squeue -h -o %i:%T || echo unknown; } | sort | xargs)" = "$1" ]; }
 submit --nodes=2 --exclusive --time-min=2:00:00 job.sh
