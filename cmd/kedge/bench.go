@@ -82,6 +82,7 @@ machine serves its own share of an S3 store, on the cores that its nodes leave.`
 	flags.BoolVar(&cfg.Diskless, "diskless", false, "nodes keep checkpoints in memory; other libraries get huge pages")
 	flags.BoolVar(&cfg.WithoutAVX512, "without-avx512", false, "tell Go and glibc not to use it")
 	flags.DurationVar(&cfg.Window, "window", 4*time.Second, "how long the job is watched alone and idle; it is watched twice as long in the drain")
+	flags.DurationVar(&cfg.Idle, "idle", 0, "how long it is watched beside idle agents, whose chores are seconds apart (default --window)")
 	flags.IntVar(&cfg.WarmUp, "warm-up", 0, "checkpoints after the first that are not timed")
 	flags.IntVar(&cfg.Checkpoints, "checkpoints", 2, "checkpoints after those that are timed")
 	flags.BoolVar(&cfg.LoseNode, "lose-node", false, "also restore after the loss of a node")

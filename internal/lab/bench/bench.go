@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ type Config struct {
 	Link, Drain                             int64
 	ReceiveOnRanks, Diskless, WithoutAVX512 bool
 
-	Window              time.Duration
+	Window, Idle        time.Duration
 	WarmUp, Checkpoints int
 	LoseNode            bool
 
@@ -80,8 +81,8 @@ func (c *Config) check() error {
 		return invalid("--size must be at least 4KiB, and --spread from 0 to 0.9")
 	case min(c.Repeats, c.Ranks) < 1 || min(c.WarmUp, c.Checkpoints, c.SpareCores) < 0:
 		return invalid("--repeats and --ranks-per-node must be positive, and no count can be negative")
-	case c.Step <= 0 || c.Window < 2*c.Step:
-		return invalid("--step must be positive, and --window at least twice as long")
+	case c.Step <= 0 || min(c.Window, cmp.Or(c.Idle, c.Window)) < 2*c.Step:
+		return invalid("--step must be positive, and --window and --idle at least twice as long")
 	case c.manyHosts() && c.Link > 0:
 		return invalid("--link needs the job to be on one machine")
 	case c.manyHosts() && c.Records == "":

@@ -143,7 +143,7 @@ func (r *ranks) measureCosts() error {
 		figures[figureStart] = max(0, quiet-opened-r.Window/2).Round(time.Second).Seconds()
 	}
 	before := r.agentSeconds()
-	r.record.Idle = r.watch(r.Window)
+	r.record.Idle = r.watch(cmp.Or(r.Idle, r.Window))
 	figures[figureIdleCore] = 100 * r.hosts.sum(r.rate(r.record.Idle, before, r.agentSeconds())) / float64(r.allNodes())
 
 	r.record.First = r.save()
