@@ -33,6 +33,7 @@ const (
 type timed struct {
 	*net.TCPConn
 	raw      syscall.RawConn
+	aside    aside
 	patience time.Duration // for reads; 0 is for ever
 	owed     int           // at least so many bytes are on their way
 	owing    int           // and at least so many are about to be written
@@ -64,7 +65,7 @@ func (t *timed) onBeat() bool { return t.worker != nil && t.worker.Follow() }
 func (t *timed) set(level, option int, now *int, value int) {
 	if *now != value {
 		*now = value
-		_ = t.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), level, option, value) })
+		_ = t.control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), level, option, value) })
 	}
 }
 
@@ -81,11 +82,15 @@ func (t *timed) Read(b []byte) (n int, err error) {
 		}
 	}()
 	for t.onBeat() {
+		t.setAside()
 		if n, err = t.readNow(b); !errors.Is(err, unix.EAGAIN) {
 			return n, err
 		}
 		t.worker.Sleep(context.Background(), t.pace.Next(float64(t.sinceBeat)/float64(t.room)))
 		t.sinceBeat = 0
+	}
+	if err := t.takeBack(); err != nil {
+		return 0, err
 	}
 	// It sleeps until a batch of what is owed has come. Otherwise every packet would wake a thread.
 	if t.wakeAt(max(1, min(t.owed, batchBytes))); t.batch > 1 {
@@ -112,7 +117,7 @@ func (t *timed) Read(b []byte) (n int, err error) {
 func (t *timed) readNow(b []byte) (n int, err error) {
 	fresh := t.batch != BeatBytes
 	t.wakeAt(BeatBytes) // which also makes the buffer that large, with no privilege
-	closed := t.raw.Control(func(fd uintptr) {
+	closed := t.control(func(fd uintptr) {
 		if fresh {
 			t.room, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT)
 		}
@@ -145,6 +150,9 @@ func (t *timed) ifMore(bytes, flag int) int {
 
 // transmit calls write, with the bytes that are done, until that has put all in the socket.
 func (t *timed) transmit(bytes int, write func(fd, done int) (int, error)) error {
+	if err := t.takeBack(); err != nil {
+		return err
+	}
 	t.moved = time.Now()
 	for done := 0; done < bytes; {
 		onBeat := t.onBeat()
@@ -183,7 +191,7 @@ func (t *timed) transmit(bytes int, write func(fd, done int) (int, error)) error
 
 // queued returns the bytes that the peer's kernel has yet to take.
 func (t *timed) queued() (n int) {
-	_ = t.raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	_ = t.control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
 	return n
 }
 
