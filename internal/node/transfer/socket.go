@@ -59,13 +59,7 @@ func newTimed(conn *net.TCPConn) (*timed, error) {
 // attend gives the socket a worker, or with nil takes it away.
 func (t *timed) attend(w *sched.Worker) { t.worker, t.pace = w, sched.Pace{Longest: LongestBeat} }
 
-// onBeat is never true: a worker keeps to its core, but moves bytes as soon as they can move, so that the save is short.
-func (t *timed) onBeat() bool {
-	if t.worker != nil {
-		t.worker.Follow()
-	}
-	return false
-}
+func (t *timed) onBeat() bool { return t.worker != nil && t.worker.Follow() }
 
 // set changes an option, unless it has that value. A closed socket fails by itself.
 func (t *timed) set(level, option int, now *int, value int) {
