@@ -86,3 +86,13 @@ func TestOnlyAFullNodeReportsASlowdown(t *testing.T) {
 		assert.Equal(t, full, n.Report().Runs[0].Attempts[1].SlowdownUs > 0)
 	}
 }
+
+func TestOnlyAFullNodesDrainReportsASlowdown(t *testing.T) {
+	owner, _, b := fullPair(t)
+	assert.Positive(t, owner.drain(t, &pb.Source{Bundle: b}).SlowdownUs)
+
+	s := newSite(t)
+	owner, partner := s.start("owner"), s.start("partner")
+	b = saveAndEnd(t, state(1, shardBytes), owner, partner)
+	assert.Zero(t, owner.drain(t, &pb.Source{Bundle: b}).SlowdownUs)
+}

@@ -25,6 +25,7 @@ type Node struct {
 
 	CoreRate int64 // what one core alone sends and receives at once, each way
 
+	Loan        time.Duration // the longest that ranks lend their cores to a burst
 	Barrier     time.Duration // between the job's barriers
 	IdlePercent float64       // of one node's time, for an agent that has nothing to do
 	Slowest     float64       // the slowest node's time for a save, over this one's; 0 for the fitted value
@@ -133,13 +134,14 @@ func (c Config) slowest() float64 {
 	return cmp.Or(c.Node.Slowest, c.worst(savePower))
 }
 
-// burst is the seconds lost to work that takes every core so long. The kernel gives the agent and a spinning rank
-// turns, so that lasts twice as long. Cores are not in step, so in each step some rank waits out whole turns.
+// burst is the seconds lost to work that takes every core so long. Once the loan is over, the kernel gives the agent
+// and a spinning rank turns, so the rest lasts twice as long. Cores are not in step, so in each step some rank waits out whole turns.
 func (n *Node) burst(work float64) float64 {
 	const turn = 0.004 // a tick of the usual kernels
 	step := n.Barrier.Seconds()
 	wait := math.Ceil(step/turn) * turn
-	return 2 * work * wait / (step + wait)
+	lent := min(work, n.Loan.Seconds())
+	return lent + 2*(work-lent)*wait/(step+wait)
 }
 
 // onBeats is the seconds lost to pieces of work that are dealt out evenly to the beats, and to the cores.

@@ -109,3 +109,9 @@ func TestADrainThatRestsTradesItsCostForLag(t *testing.T) {
 	require.Greater(t, resting.DurableLagMeanS, 1.5*busy.DurableLagMeanS)
 	require.Less(t, resting.DurableLagMaxS, c.DurableWithin.Seconds())
 }
+
+func TestLentCoresLoseOnlyTheirWork(t *testing.T) {
+	c := full()
+	c.Node.Barrier, c.Node.Loan = time.Millisecond, 300*time.Millisecond
+	require.InDelta(t, 0.3+2*0.2*4/5, c.cost().Pack, 1e-9)
+}

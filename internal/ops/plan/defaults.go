@@ -18,7 +18,7 @@ func Defaults(cores int) Config {
 		NodeFailure: 3 * time.Hour, RackFailure: 30 * 24 * time.Hour, Keep: 2, KeepDurable: 2, Copies: 2, DurableWithin: timing.DurableWithin, Runs: 8, Seed: 1,
 		Node: &Node{
 			Cores: cores, PackRate: all(1.4e9), SaveRate: all(170e6), InterruptRate: all(1e9), DiskWorkRate: all(21e9), StoreWorkRate: all(3.3e9),
-			CoreRate: 1.4e9, Barrier: 20 * time.Millisecond, IdlePercent: 0.2,
+			CoreRate: 1.4e9, Barrier: 20 * time.Millisecond, Loan: 450 * time.Millisecond, IdlePercent: 0.1,
 		},
 	}
 	c.Pause = c.CopyTime()

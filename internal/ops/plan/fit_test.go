@@ -33,7 +33,8 @@ func (m machines) job(core AgentCore, barrier time.Duration) Config {
 	n := c.Node
 	n.PackRate, n.SaveRate, n.InterruptRate, n.DiskWorkRate = seven(m.pack), seven(m.save), seven(m.interrupt), seven(m.diskWork)
 	n.StoreWorkRate, n.CoreRate, n.Barrier = 7*bucketWorkRate, m.core*1e6, barrier
-	c.Pause, c.DurableWithin = c.CopyTime(), 0 // their drain never rested
+	c.Pause = c.CopyTime()
+	c.DurableWithin, n.Loan, n.IdlePercent = 0, 0, 0.2 // that build had no rests, loans or hushed agents
 	return c
 }
 
