@@ -22,7 +22,7 @@ func TestWiderDomainsInFiles(t *testing.T) {
 	for text, want := range map[string]string{
 		"n02 rack2":           "rack2",
 		"n02 Hall/Row1/Rack2": "hall hall/row1 hall/row1/rack2",
-		"n02 /row1//rack2/":   "/row1 /row1//rack2/",
+		"n02 /row1//rack2/":   "row1 row1/rack2",
 
 		leaves + "SwitchName=top Switches=row1,r3\nSwitchName=row1 Switches=r[1-2]": "top row1 r2",
 		leaves + "SwitchName=s2 Switches=r[1-3]\nSwitchName=s1 Switches=r[1-3]":     "s[1-2] r2",

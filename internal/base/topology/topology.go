@@ -3,6 +3,7 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -53,13 +54,16 @@ func Domain(node, flagValue, topologyFile string) (string, error) {
 
 // fromPath reads hall/row/rack. Each domain is named by its whole path, since every row may have a rack 1.
 func fromPath(path string) Location {
-	at := Location{Rack: path}
-	for i, r := range path {
-		if wider := strings.TrimRight(path[:i], "/ "); r == '/' && wider != "" && strings.Trim(path[i:], "/ ") != "" {
-			at.Within = append(at.Within, wider)
+	var parts []string
+	for part := range strings.SplitSeq(path, "/") {
+		if part = strings.TrimSpace(part); part != "" { // a stray slash or space would make two domains of one
+			parts = append(parts, part)
 		}
 	}
-	at.Within = slices.Compact(at.Within)
+	at := Location{Rack: cmp.Or(strings.Join(parts, "/"), path)}
+	for i := 1; i < len(parts); i++ {
+		at.Within = append(at.Within, strings.Join(parts[:i], "/"))
+	}
 	return at
 }
 

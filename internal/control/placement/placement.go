@@ -59,8 +59,8 @@ func spread(nodes []Node, current []string, n int, shunned func(Node) bool) []st
 }
 
 // Spare picks the spare to take over from dead; all holds the live nodes. It
-// prefers one with a disk, then dead's domain, which keeps racks paired, then
-// the domain with the fewest working nodes.
+// prefers one with a disk, then dead's rack, which keeps racks paired, then its
+// zone, where what the spare restores counts as a copy, then the rack with the fewest working nodes.
 func Spare(spares, all []Node, dead Node) (Node, bool) {
 	spares = slices.DeleteFunc(slices.Clone(spares), func(n Node) bool { return n.Name == dead.Name })
 	if len(spares) == 0 {
@@ -80,6 +80,7 @@ func Spare(spares, all []Node, dead Node) (Node, bool) {
 		return cmp.Or(
 			falseFirst(a.Diskless, b.Diskless),
 			falseFirst(a.Domain != dead.Domain, b.Domain != dead.Domain),
+			falseFirst(a.Zone != dead.Zone, b.Zone != dead.Zone),
 			working[a.Domain]-working[b.Domain],
 			cmp.Compare(a.Name, b.Name))
 	}), true

@@ -30,8 +30,18 @@ type Load struct {
 // all reach the nodes outside it, and whose copies those can hold. A rack with no such domain is left out.
 func Zones(racks []Rack, load Load) map[string]string {
 	zones, judged := map[string]string{}, map[string]bool{}
+	wider := map[string]bool{}
 	for _, rack := range racks {
 		for _, domain := range rack.Within {
+			wider[domain] = true
+		}
+	}
+	for _, rack := range racks {
+		around := rack.Within
+		if wider[rack.Name] { // its nodes have named their row, and no rack in it
+			around = append(slices.Clip(around), rack.Name)
+		}
+		for _, domain := range around {
 			if _, known := judged[domain]; !known {
 				judged[domain] = canOutlive(domain, racks, load)
 			}
@@ -50,7 +60,7 @@ func canOutlive(domain string, racks []Rack, load Load) bool {
 	all, takers, room := 0, 0, int64(0)
 	for i, rack := range racks {
 		switch all += rack.Takers; {
-		case slices.Contains(rack.Within, domain):
+		case rack.Name == domain || slices.Contains(rack.Within, domain):
 			if len(rack.Apart) > 0 {
 				cuts = append(cuts, rack.Apart)
 			}

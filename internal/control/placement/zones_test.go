@@ -121,6 +121,12 @@ func TestVotersSpreadOverZonesAndThenRacks(t *testing.T) {
 	require.Len(t, inRack, 5)
 }
 
+func TestASpareOfTheSameRowComesBeforeAnEmptierRack(t *testing.T) {
+	all := rows([]int{2, 3}, []int{1})
+	spare, _ := Spare([]Node{all[4], all[5]}, all, all[0])
+	require.Equal(t, all[4], spare)
+}
+
 func TestAZoneIsTheWidestDomainThatTheOthersCanBear(t *testing.T) {
 	const share, plenty = int64(40e9), math.MaxInt64
 	rack := func(name string, takers int, room int64, within ...string) Rack {
@@ -148,6 +154,10 @@ func TestAZoneIsTheWidestDomainThatTheOthersCanBear(t *testing.T) {
 		"the other row is sick":          {twoRows(64, 0, plenty), 128, share, onlyB},
 		"the other row is down":          {twoRows(64, 0, plenty)[:2], 128, share, map[string]string{}},
 		"a rack reaches no other row":    {cut, 128, share, onlyB},
+		"nodes that name only their row": {
+			append(twoRows(64, 96, plenty), rack("a", 32, plenty)),
+			192, share, map[string]string{"a": "a", "a1": "a", "a2": "a", "b1": "b"},
+		},
 		"a large hall is taken by rows": {
 			[]Rack{rack("a1", 100, plenty, "h", "a"), rack("b1", 100, plenty, "h", "b"), rack("c1", 4, plenty, "g", "c")},
 			204, share, map[string]string{"a1": "a", "b1": "b", "c1": "g"},

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/control/placement"
@@ -91,7 +92,7 @@ func (l *layout) sortParts(pool []string) {
 func pickSpare(nodes map[string]*pb.NodeStatus, gone string, spares []string) string {
 	describe := func(name string) placement.Node {
 		hello := nodes[name].GetHello()
-		return placement.Node{Name: name, Domain: hello.GetDomain(), Diskless: lacksDisk(nodes[name])}
+		return placement.Node{Name: name, Domain: hello.GetDomain(), Zone: strings.Join(hello.GetWithin(), "/"), Diskless: lacksDisk(nodes[name])}
 	}
 	var live, idle []placement.Node
 	for name, n := range nodes {

@@ -28,8 +28,9 @@ func Around(nodes []*Node) (domains []string) {
 	if len(nodes) == 0 {
 		return nil
 	}
-	for _, domain := range nodes[0].hello.Within {
-		if !slices.ContainsFunc(nodes, func(n *Node) bool { return !slices.Contains(n.hello.Within, domain) }) {
+	deepest := slices.MaxFunc(nodes, func(a, b *Node) int { return len(a.hello.Within) - len(b.hello.Within) })
+	for _, domain := range deepest.hello.Within {
+		if !slices.ContainsFunc(nodes, func(n *Node) bool { return n.Domain() != domain && !slices.Contains(n.hello.Within, domain) }) {
 			domains = append(domains, domain)
 		}
 	}
