@@ -1,4 +1,3 @@
-// Package save makes a bundle of a node's snapshots: it hashes and compresses them, and sends them to partners.
 package save
 
 import (
