@@ -57,6 +57,8 @@ A model judged each status from the entry's opening, the later entries, the manu
 | Entry | Status |
 |---|---|
 | [Choosing partners](placement.md) | Stands |
+| [Rows of racks](rows.md) | Stands |
+| [Repair first](repair-first.md) | Stands |
 | [Sending chunks: streams, chunk size and TLS](transfer.md) | **Partly.** Streams and the cipher have changed: [one-beat](one-beat.md), [wire](wire.md). |
 | [The processor time of a copy between nodes](wire.md) | Stands |
 | [When to give up on a partner](hedging.md) | **Partly.** A copy in memory now counts only on a diskless node. |

@@ -35,6 +35,7 @@ plant() {
 plant early-commit unsent 1 internal/control/coordinator/copies/copies.go 's/cover.Suffices()/cover.Lacks() < c.fleet.CopiesWanted()/'
 plant same-rack-partner unsent-racks 1 internal/control/coordinator/fleet/node.go 's/return n.hello.Domain/return n.hello.Name/'
 plant row-left-unrepaired row-stays-down 1 internal/control/coordinator/copies/copies.go 's/cover.Add(h.Node.Place())/at := h.Node.Place(); if owner == nil { at.Zone = "" }; cover.Add(at)/'
+plant repair-stops-at-two loss-in-repair "the checkpoint to outlast" internal/control/coordinator/copies/health.go 's/c.redundant(b)$/& || len(c.Holders(b)) == 2/'
 plant unsynced-bundle unsynced 1 internal/node/tier/file.go 's/file.Sync(), //; s/return size, vfs.Sync(f.disk.dir)/return size, nil/'
 plant unsynced-record unsynced 1 "internal/store/directory_write.go internal/base/vfs/sync.go" 's/err := file.Sync();/err := error(nil);/; s/^\treturn f.Sync()/\treturn nil/'
 plant unsynced-store one-rack-plain-store "a checkpoint in the store" "internal/store/directory_write.go internal/base/vfs/sync.go" 's/err := file.Sync();/err := error(nil);/; s/^\treturn f.Sync()/\treturn nil/'

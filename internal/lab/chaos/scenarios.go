@@ -98,6 +98,8 @@ func scenarios() []scenario {
 		scenario{name: "unsent-racks", script: unsent, flags: noDrains},
 		scenario{name: "unsynced", script: unsynced, flags: noDrains, root: true},
 		scenario{name: "repair", script: repair, flags: noDrains, layout: []int{1, 2, 1, 2}},
+		scenario{name: "loss-in-repair", script: lossInRepair, flags: slices.Concat(noDrains, []string{"--copies", "3"}),
+			layout: []int{1, 1, 1, 1, 1}, ranks: 2, bytes: 2 << 20, even: true, linkRate: "20mbit"},
 		scenario{name: "five-restores", script: fiveRestores},
 		scenario{name: "rival-runs", script: rivalRuns},
 		scenario{name: "outputs", script: withOutputs},

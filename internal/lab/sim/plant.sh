@@ -125,6 +125,7 @@ plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.
 
 simulation=TestACheckpointSurvivesARow
 plant rows-ignored control/placement/zones.go 's/zones\[rack.Name\] = domain/_ = domain/'
+plant repair-slows-restore control/coordinator/repair/links.go 's/if inTheWay && /if false \&\& inTheWay \&\& /' TestRepairLeavesTheLinkToASpareAndThenUsesWhatThatHasRead
 
 simulation=TestADrainThatRests
 plant rest-beside-a-pin control/coordinator/storework/rest.go 's/ || w.storeIsNeeded(next)//'

@@ -6,19 +6,10 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// followStaging notes which nodes are about to restore which of the donors' bundles, and reports whether any is still fetching. The job waits for those bytes.
-func (re *Repairer) followStaging() (fetching bool) {
-	if re.sizers = re.sizingDonors(); !re.cat.HasDonors() {
-		clear(re.staged)
-		return false
-	}
-	for _, t := range re.tasks.All() {
-		if t.Kind == pb.Task_STAGE && !t.Ended() {
-			re.staged[t.Bundle().Id] = t.Node
-			fetching = fetching || re.term.Since(t.Moved()) < timing.TaskStall
-		}
-	}
-	return fetching
+// leavesDonorsAlone reports whether the job is being handed over, and waits for bytes. Every node then reads, and most from the donors.
+func (re *Repairer) leavesDonorsAlone(l links) bool {
+	re.sizers = re.sizingDonors()
+	return re.cat.HasDonors() && (len(l.restoring) > 0 || re.restores.UnderWay())
 }
 
 // sizingDonors returns the diskless donors, which still report the least that their ranks left them. On fewer nodes, the ranks will take more.
@@ -43,7 +34,7 @@ func (re *Repairer) firstHolder(b *pb.Bundle, position int) *fleet.Node {
 	suits := func(n *fleet.Node) bool {
 		return n != nil && n.Live() && !n.DiskTrouble() && re.term.Since(n.LastFailure()) > timing.TaskRetry && (n.MemoryRoom() == 0 || sized)
 	}
-	if n := re.staged[b.Id]; suits(n) {
+	if n := re.arrivals[b.Id].Node; suits(n) {
 		return n
 	}
 	const tries = 8

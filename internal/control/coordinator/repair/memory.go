@@ -39,10 +39,15 @@ func roomOf(n *fleet.Node) diskless.Room {
 }
 
 // holderInMemory returns a rested node with room for b, in a domain that lacks it. A kept checkpoint's second copy goes before a thinned one's only copy.
-func (re *Repairer) holderInMemory(b *pb.Bundle, vacancies diskless.Vacancies[*fleet.Node]) *fleet.Node {
+func (re *Repairer) holderInMemory(b *pb.Bundle, l links, vacancies diskless.Vacancies[*fleet.Node]) *fleet.Node {
 	holders := re.copies.OwnHolders(b)
-	n, full := vacancies.Take(cmp.Or(copies.PackedBytes(re.copies.Holders(b)), b.Bytes),
-		func(n *fleet.Node) bool { return re.helps(n, b, holders) }, func(n *fleet.Node) bool { return re.tasks.Rested(n, pb.Task_FETCH, 1) })
+	take := func(suits func(*fleet.Node) bool) (*fleet.Node, bool) {
+		return vacancies.Take(cmp.Or(copies.PackedBytes(re.copies.Holders(b)), b.Bytes), suits, func(n *fleet.Node) bool { return re.isReady(n, l) })
+	}
+	n, full := take(func(n *fleet.Node) bool { return re.hasArrived(b, n) && re.helps(n, b, holders) })
+	if full {
+		n, full = take(func(n *fleet.Node) bool { return re.helps(n, b, holders) })
+	}
 	if full && re.fleet.Domains() > 1 {
 		re.work.GiveUpSingleCopy()
 	}
