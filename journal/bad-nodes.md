@@ -54,3 +54,9 @@ A slow node was first compared with the step time at the last exam that found no
 | Any rank crashes, in one step of 300 | 5,362 | 399 | 63 |
 
 Only the slow ones' evictions cause relaunches of their own. In the last two rows a good node stays evicted in one job of five or six, until its case expires. It is then a spare, and takes a dead node's place like any other.
+
+## The campaign
+
+On the hard schedule, seed 1, the job needed no person, where 0.6.0 needed one twice. It lost 69.0% against 75.9%, but at a load of 50 to 130, so only the counts can be trusted. The slow node went 15 s after it was struck, for one relaunch, and cost 1.3% of the campaign. The crashing node cost two relaunches.
+
+A run under Slurm then showed a fault that the seeds had missed. A node hung, and its successor in the slot later crashed. That cleared the first, which got its ranks back, and the job gave up. Now only the same kind of fault clears a node, and a proven case stands while no other spare is left.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import os
 import struct
@@ -27,6 +28,7 @@ class Saved(Mapping[str, Any]):
         self.id, self.step = id, step
         self._handle, self._lib = handle, _core.library()
         self._ended = False
+        self._absent = "", 0  # the last name that was not found, and the identity of its KeyError
         self._watch: object = None  # on the latest target of `into`
         self._others: dict[str, dict[str, str]] = {}  # the names that were asked for, and are not this rank's
         self._blocks: list[str] = []  # that have been filled
@@ -48,7 +50,9 @@ class Saved(Mapping[str, Any]):
         """A new value, of the type that was saved."""
         self._require_open()
         if name not in self:
-            raise KeyError(f"checkpoint {self.id} has no value {name!r} for this rank; list(saved) gives the names")
+            error = KeyError(f"checkpoint {self.id} has no value {name!r} for this rank; list(saved) gives the names")
+            self._absent = name, id(error)
+            raise error
         if self._keys(name).keys() & {"global", "divided"}:
             raise self._fail(MismatchError(f'"{name}" was saved in blocks; load it with saved.into(name, Block(...))'))
         try:
@@ -171,6 +175,13 @@ class Saved(Mapping[str, Any]):
     def _require_open(self) -> None:
         if self._ended:
             raise InvalidError("the load has ended; take each value inside `with k.load() as saved:`")
+
+    def _note_escape(self, error: BaseException) -> None:
+        """Has the core fail the load for a mismatch if an absent name has ended it, so that it is not tried again."""
+        name, identity = self._absent
+        if isinstance(error, KeyError) and id(error) == identity:
+            with contextlib.suppress(Error):
+                self.into(name, bytearray(1))
 
     def _fail(self, error: Error) -> Error:
         """Fails the load even if the program catches the error, as the core's own failures do."""

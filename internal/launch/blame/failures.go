@@ -44,7 +44,7 @@ type loop struct {
 // Failed takes in a failure of the last launch. spares says whether a node could be replaced.
 func (j *Judge) Failed(now time.Time, f Failure, spares func(nodes []string) bool) {
 	for _, d := range j.trials(isFailure) {
-		if heir := j.heirOf(d); f.names(heir) {
+		if heir := j.heirOf(d); f.Fault == d.Fault && f.names(heir) {
 			j.acquit(now, d, heir)
 		} else if f.General && slices.Contains(j.loop.tried, int(d.Slot)) {
 			j.conclude([]*dossier{d}, pb.Blame_CLEARED, "the job fails without it too")
@@ -77,15 +77,18 @@ func (j *Judge) Failed(now time.Time, f Failure, spares func(nodes []string) boo
 // indict evicts a node that has failed often enough, if an experiment can be had.
 func (j *Judge) indict(now time.Time, d *dossier, inARow bool, spares func(nodes []string) bool) {
 	slot := int(d.Slot)
-	for _, earlier := range j.sorted() { // a slot has at most one node evicted for it
-		if IsEvicted(earlier.Blame) && isFailure(earlier.Fault) && earlier != d && j.heirOf(earlier) == d.Node {
+	replaceable := spares([]string{d.Node})
+	for _, earlier := range j.sorted() { // a slot has one node evicted for each fault
+		same := earlier != d && earlier.Fault == d.Fault && j.heirOf(earlier) == d.Node
+		// With no other spare, a node that is proven bad would get the ranks back.
+		if same && (earlier.State == pb.Blame_ON_TRIAL || earlier.State == pb.Blame_BLAMED && replaceable) {
 			j.acquit(now, earlier, d.Node)
 		}
 	}
 	switch {
 	case slices.Contains(j.loop.tried, slot), len(j.loop.tried) >= mostTrials:
 	case !inARow && j.excused[slot].holds(now): // in a loop the job has nothing to lose
-	case !spares([]string{d.Node}):
+	case !replaceable:
 		j.loop.stranded = d
 	default:
 		j.loop.tried = append(j.loop.tried, slot)

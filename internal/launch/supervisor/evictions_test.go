@@ -395,3 +395,13 @@ func TestWithNoSpareLeftTheNextAllocationTriesTheNode(t *testing.T) {
 	require.Equal(t, GaveUp, next.result.Outcome)
 	require.Empty(t, next.evicted())
 }
+
+func TestANodeIsNotClearedSinceItsOnlySpareGoesBadToo(t *testing.T) {
+	for _, first := range []illness{{hangs: on("n1", time.Hour)}, {crashes: on("n1", time.Hour)}} {
+		w := newWard(0, 1, nil).run(first, 3*time.Hour)
+		spare := w.slots[1]
+		w.run(illness{crashes: on(spare, 0)}, day)
+		require.True(t, w.result.Requeue)
+		require.ElementsMatch(t, []string{"n1", spare}, w.evicted())
+	}
+}

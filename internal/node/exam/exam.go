@@ -20,8 +20,8 @@ const (
 	length = time.Second
 	// glances is how often an exam looks for stopped ranks, of which the kernel keeps no account.
 	glances = 25
-	// A rank that runs for less than idleShare of an exam is idle.
-	idleShare = 0.02
+	// A rank is idle if it runs for less than idleShare of an exam, and wakes too seldom to be polling for its peers.
+	idleShare, idleTurns = 0.02, 50
 )
 
 // Examiner holds at most one thread on a file system that does not answer.
@@ -52,7 +52,7 @@ func (e *Examiner) Examine(ctx context.Context, pids []int) *pb.Exam {
 		if len(after) == 0 {
 			continue
 		}
-		ran, waited, stuck := after.since(before[i])
+		used, stuck := after.since(before[i])
 		span := time.Since(began).Seconds()
 		result.Ranks++
 		if stuck {
@@ -61,10 +61,10 @@ func (e *Examiner) Examine(ctx context.Context, pids []int) *pb.Exam {
 		if stops[i] == glances {
 			result.Stopped++
 		}
-		if ran.Seconds() < idleShare*span {
+		if used.ran.Seconds() < idleShare*span && used.turns < idleTurns {
 			result.Idle++
 		}
-		result.Denied = max(result.Denied, float32(min(1, waited.Seconds()/span+float64(stops[i])/glances)))
+		result.Denied = max(result.Denied, float32(min(1, used.waited.Seconds()/span+float64(stops[i])/glances)))
 	}
 	result.FilesStalled = e.asking.Load()
 	return result

@@ -31,8 +31,9 @@ func TestAnExamTellsAStoppedRankFromOneThatWaits(t *testing.T) {
 
 func TestOnlyAThreadThatHasNotRunIsStuck(t *testing.T) {
 	before := threads{"a": {'R', time.Second, 0, 5}, "b": {uninterruptible, 0, 0, 7}}
-	ran, waited, stuck := threads{"a": {'R', 3 * time.Second, time.Second, 9}, "b": before["b"]}.since(before)
-	require.Equal(t, []any{2 * time.Second, time.Second, true}, []any{ran, waited, stuck})
-	_, _, stuck = threads{"b": {uninterruptible, 0, 0, 8}}.since(before)
+	used, stuck := threads{"a": {'R', 3 * time.Second, time.Second, 9}, "b": before["b"]}.since(before)
+	require.Equal(t, thread{ran: 2 * time.Second, waited: time.Second, turns: 4}, used)
+	require.True(t, stuck)
+	_, stuck = threads{"b": {uninterruptible, 0, 0, 8}}.since(before)
 	require.False(t, stuck)
 }

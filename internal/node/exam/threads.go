@@ -45,13 +45,13 @@ func stateOf(dir string) byte {
 	return 0
 }
 
-// since returns for how long all threads have run, the longest that one has waited for a core, and whether one has been stuck throughout.
-func (now threads) since(before threads) (ran, waited time.Duration, stuck bool) {
+// since returns how much all threads have run, with the longest that one has waited for a core, and whether one has been stuck throughout.
+func (now threads) since(before threads) (used thread, stuck bool) {
 	for dir, t := range now {
 		was := before[dir]
-		ran, waited = ran+t.ran-was.ran, max(waited, t.waited-was.waited)
+		used.ran, used.turns, used.waited = used.ran+t.ran-was.ran, used.turns+t.turns-was.turns, max(used.waited, t.waited-was.waited)
 		held := t.state == stopped || t.state == uninterruptible
 		stuck = stuck || held && t == was
 	}
-	return ran, waited, stuck
+	return used, stuck
 }
