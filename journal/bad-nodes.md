@@ -60,3 +60,7 @@ Only the slow ones' evictions cause relaunches of their own. In the last two row
 On the hard schedule, seed 1, the job needed no person, where 0.6.0 needed one twice. It lost 69.0% against 75.9%, but at a load of 50 to 130, so only the counts can be trusted. The slow node went 15 s after it was struck, for one relaunch, and cost 1.3% of the campaign. The crashing node cost two relaunches.
 
 A run under Slurm then showed a fault that the seeds had missed. A node hung, and its successor in the slot later crashed. That cleared the first, which got its ranks back, and the job gave up. Now only the same kind of fault clears a node, and a proven case stands while no other spare is left.
+
+## A hang at the start of an allocation
+
+A job's hangs were noticed only after two saves under the same `kedge run`. But a new allocation is where new nodes are met, and one that hangs `MPI_Init` held the job until its time limit. The notice now carries the longest silence, with the start, and a hash of the command. It is not used after a run that came to its end, since the script may then have only its own work left.

@@ -38,6 +38,7 @@ type poster struct {
 	closed          atomic.Bool                 // likewise
 	reached         atomic.Pointer[pb.Outcome]  // likewise
 	blames          atomic.Pointer[[]*pb.Blame] // likewise
+	rhythm          atomic.Pointer[pb.Rhythm]   // likewise
 	latest          post
 	mute            bool // it writes nothing
 	done, abandoned chan struct{}
@@ -51,6 +52,7 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 	}
 	p := &poster{next: make(chan post, 1), done: make(chan struct{}), abandoned: make(chan struct{})}
 	p.startUp.Store(before.GetStartUpMs())
+	p.rhythm.Store(before.GetRhythm())
 	p.blames.Store(new(before.GetBlames()))
 	go func() {
 		defer close(p.done)
@@ -71,7 +73,8 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waits.PostTimeout)
 			n := &pb.Notice{State: due.state, Reason: strings.ToValidUTF8(due.reason, "?"), RanksStay: ranksStay(), Strays: due.strays,
-				StartUpMs: p.startUp.Load(), Left: due.left, Closed: p.closed.Load(), Reached: p.reached.Load(), Offered: due.offered, Blames: *p.blames.Load()}
+				StartUpMs: p.startUp.Load(), Left: due.left, Closed: p.closed.Load(), Reached: p.reached.Load(), Offered: due.offered,
+				Blames: *p.blames.Load(), Rhythm: p.rhythm.Load()}
 			if n.Left == nil && facts.NewestDurable(due.last).GetId() < before.GetLeft().GetId() {
 				n.Left = before.Left
 			}

@@ -682,6 +682,7 @@ type Notice struct {
 	StartUpMs     int64                  `protobuf:"varint,20,opt,name=start_up_ms,json=startUpMs,proto3" json:"start_up_ms,omitempty"` // from a launch until the ranks asked for their state, when they last restored one
 	Left          *Left                  `protobuf:"bytes,150,opt,name=left,proto3" json:"left,omitempty"`
 	Blames        []*Blame               `protobuf:"bytes,300,rep,name=blames,proto3" json:"blames,omitempty"`                                       // absent up to release 0.6.0
+	Rhythm        *Rhythm                `protobuf:"bytes,301,opt,name=rhythm,proto3" json:"rhythm,omitempty"`                                       // likewise
 	Closed        bool                   `protobuf:"varint,170,opt,name=closed,proto3" json:"closed,omitempty"`                                      // the last run came to its own end, so the job may have nothing left to do
 	Reached       *Outcome               `protobuf:"bytes,172,opt,name=reached,proto3" json:"reached,omitempty"`                                     // the newest checkpoint after the last run
 	Offered       bool                   `protobuf:"varint,171,opt,name=offered,proto3" json:"offered,omitempty"`                                    // it has stopped only for a hand-over, and the store log says whether that was made
@@ -790,6 +791,13 @@ func (x *Notice) GetBlames() []*Blame {
 	return nil
 }
 
+func (x *Notice) GetRhythm() *Rhythm {
+	if x != nil {
+		return x.Rhythm
+	}
+	return nil
+}
+
 func (x *Notice) GetClosed() bool {
 	if x != nil {
 		return x.Closed
@@ -818,6 +826,59 @@ func (x *Notice) GetFollowsUnixMs() int64 {
 	return 0
 }
 
+// Rhythm lets a later `kedge run` notice a hang before its job has saved.
+type Rhythm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Command       uint64                 `protobuf:"fixed64,1,opt,name=command,proto3" json:"command,omitempty"`                     // a hash of the one that it is true of
+	SilenceMs     int64                  `protobuf:"varint,2,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"` // the longest that the ranks have not called Kedge, from their launch on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rhythm) Reset() {
+	*x = Rhythm{}
+	mi := &file_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rhythm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rhythm) ProtoMessage() {}
+
+func (x *Rhythm) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rhythm.ProtoReflect.Descriptor instead.
+func (*Rhythm) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Rhythm) GetCommand() uint64 {
+	if x != nil {
+		return x.Command
+	}
+	return 0
+}
+
+func (x *Rhythm) GetSilenceMs() int64 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return 0
+}
+
 // Left is a checkpoint that `kedge run --same-nodes` has left on the disks of some nodes, and not in the store.
 type Left struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -830,7 +891,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +903,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +916,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{4}
+	return file_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Left) GetId() uint64 {
@@ -893,7 +954,7 @@ type Survival struct {
 
 func (x *Survival) Reset() {
 	*x = Survival{}
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +966,7 @@ func (x *Survival) String() string {
 func (*Survival) ProtoMessage() {}
 
 func (x *Survival) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +979,7 @@ func (x *Survival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survival.ProtoReflect.Descriptor instead.
 func (*Survival) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{5}
+	return file_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Survival) GetId() uint64 {
@@ -989,7 +1050,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1062,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1075,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{6}
+	return file_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetHello() *Hello {
@@ -1218,7 +1279,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1291,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1304,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{7}
+	return file_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunStatus) GetId() string {
@@ -1386,7 +1447,7 @@ type Newer struct {
 
 func (x *Newer) Reset() {
 	*x = Newer{}
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1459,7 @@ func (x *Newer) String() string {
 func (*Newer) ProtoMessage() {}
 
 func (x *Newer) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1472,7 @@ func (x *Newer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Newer.ProtoReflect.Descriptor instead.
 func (*Newer) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{8}
+	return file_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Newer) GetId() uint64 {
@@ -1467,7 +1528,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1540,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1553,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{9}
+	return file_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DrainStatus) GetId() uint64 {
@@ -1582,7 +1643,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1655,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1668,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{10}
+	return file_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Totals) GetSinceUnixMs() int64 {
@@ -1691,7 +1752,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1764,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1777,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{11}
+	return file_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Event) GetSerial() uint64 {
@@ -1923,7 +1984,7 @@ const file_status_proto_rawDesc = "" +
 	"\aunasked\x18\x05 \x01(\bR\aunasked\x12#\n" +
 	"\runattended_ms\x18\x06 \x01(\x03R\funattendedMs\x12\x1d\n" +
 	"\n" +
-	"given_back\x18\a \x01(\bR\tgivenBack\"\x9f\x03\n" +
+	"given_back\x18\a \x01(\bR\tgivenBack\"\xc7\x03\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1935,11 +1996,16 @@ const file_status_proto_rawDesc = "" +
 	"\x06strays\x18\a \x01(\bR\x06strays\x12\x1e\n" +
 	"\vstart_up_ms\x18\x14 \x01(\x03R\tstartUpMs\x12 \n" +
 	"\x04left\x18\x96\x01 \x01(\v2\v.kedge.LeftR\x04left\x12%\n" +
-	"\x06blames\x18\xac\x02 \x03(\v2\f.kedge.BlameR\x06blames\x12\x17\n" +
+	"\x06blames\x18\xac\x02 \x03(\v2\f.kedge.BlameR\x06blames\x12&\n" +
+	"\x06rhythm\x18\xad\x02 \x01(\v2\r.kedge.RhythmR\x06rhythm\x12\x17\n" +
 	"\x06closed\x18\xaa\x01 \x01(\bR\x06closed\x12)\n" +
 	"\areached\x18\xac\x01 \x01(\v2\x0e.kedge.OutcomeR\areached\x12\x19\n" +
 	"\aoffered\x18\xab\x01 \x01(\bR\aoffered\x12'\n" +
-	"\x0ffollows_unix_ms\x18\xc8\x01 \x01(\x03R\rfollowsUnixMsJ\x04\b<\x10A\"@\n" +
+	"\x0ffollows_unix_ms\x18\xc8\x01 \x01(\x03R\rfollowsUnixMsJ\x04\b<\x10A\"A\n" +
+	"\x06Rhythm\x12\x18\n" +
+	"\acommand\x18\x01 \x01(\x06R\acommand\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\x02 \x01(\x03R\tsilenceMs\"@\n" +
 	"\x04Left\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -2070,75 +2136,77 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_status_proto_goTypes = []any{
 	(*Status)(nil),         // 0: kedge.Status
 	(*Successor)(nil),      // 1: kedge.Successor
 	(*HandoverStatus)(nil), // 2: kedge.HandoverStatus
 	(*Notice)(nil),         // 3: kedge.Notice
-	(*Left)(nil),           // 4: kedge.Left
-	(*Survival)(nil),       // 5: kedge.Survival
-	(*NodeStatus)(nil),     // 6: kedge.NodeStatus
-	(*RunStatus)(nil),      // 7: kedge.RunStatus
-	(*Newer)(nil),          // 8: kedge.Newer
-	(*DrainStatus)(nil),    // 9: kedge.DrainStatus
-	(*Totals)(nil),         // 10: kedge.Totals
-	(*Event)(nil),          // 11: kedge.Event
-	nil,                    // 12: kedge.Totals.SkipsEntry
-	(*CheckpointInfo)(nil), // 13: kedge.CheckpointInfo
-	(*Settings)(nil),       // 14: kedge.Settings
-	(*MissedPin)(nil),      // 15: kedge.MissedPin
-	(*LastCall)(nil),       // 16: kedge.LastCall
-	(*Timesheet)(nil),      // 17: kedge.Timesheet
-	(*Blame)(nil),          // 18: kedge.Blame
-	(*Hello)(nil),          // 19: kedge.Hello
-	(*Outcome)(nil),        // 20: kedge.Outcome
-	(*Usage)(nil),          // 21: kedge.Usage
-	(*Span)(nil),           // 22: kedge.Span
-	(*ModeCount)(nil),      // 23: kedge.ModeCount
-	(*Misfit)(nil),         // 24: kedge.Misfit
-	(*Signals)(nil),        // 25: kedge.Signals
-	(*Endings)(nil),        // 26: kedge.Endings
-	(*Exam)(nil),           // 27: kedge.Exam
-	(*TierBytes)(nil),      // 28: kedge.TierBytes
+	(*Rhythm)(nil),         // 4: kedge.Rhythm
+	(*Left)(nil),           // 5: kedge.Left
+	(*Survival)(nil),       // 6: kedge.Survival
+	(*NodeStatus)(nil),     // 7: kedge.NodeStatus
+	(*RunStatus)(nil),      // 8: kedge.RunStatus
+	(*Newer)(nil),          // 9: kedge.Newer
+	(*DrainStatus)(nil),    // 10: kedge.DrainStatus
+	(*Totals)(nil),         // 11: kedge.Totals
+	(*Event)(nil),          // 12: kedge.Event
+	nil,                    // 13: kedge.Totals.SkipsEntry
+	(*CheckpointInfo)(nil), // 14: kedge.CheckpointInfo
+	(*Settings)(nil),       // 15: kedge.Settings
+	(*MissedPin)(nil),      // 16: kedge.MissedPin
+	(*LastCall)(nil),       // 17: kedge.LastCall
+	(*Timesheet)(nil),      // 18: kedge.Timesheet
+	(*Blame)(nil),          // 19: kedge.Blame
+	(*Hello)(nil),          // 20: kedge.Hello
+	(*Outcome)(nil),        // 21: kedge.Outcome
+	(*Usage)(nil),          // 22: kedge.Usage
+	(*Span)(nil),           // 23: kedge.Span
+	(*ModeCount)(nil),      // 24: kedge.ModeCount
+	(*Misfit)(nil),         // 25: kedge.Misfit
+	(*Signals)(nil),        // 26: kedge.Signals
+	(*Endings)(nil),        // 27: kedge.Endings
+	(*Exam)(nil),           // 28: kedge.Exam
+	(*TierBytes)(nil),      // 29: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
-	6,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
-	13, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
-	7,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
-	9,  // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
-	10, // 4: kedge.Status.totals:type_name -> kedge.Totals
-	11, // 5: kedge.Status.events:type_name -> kedge.Event
-	14, // 6: kedge.Status.settings:type_name -> kedge.Settings
+	7,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
+	14, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
+	8,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
+	10, // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
+	11, // 4: kedge.Status.totals:type_name -> kedge.Totals
+	12, // 5: kedge.Status.events:type_name -> kedge.Event
+	15, // 6: kedge.Status.settings:type_name -> kedge.Settings
 	3,  // 7: kedge.Status.notice:type_name -> kedge.Notice
-	15, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
-	16, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
-	5,  // 10: kedge.Status.survival:type_name -> kedge.Survival
-	17, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
+	16, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
+	17, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
+	6,  // 10: kedge.Status.survival:type_name -> kedge.Survival
+	18, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
 	1,  // 12: kedge.Status.successors:type_name -> kedge.Successor
 	2,  // 13: kedge.Status.handover:type_name -> kedge.HandoverStatus
-	18, // 14: kedge.Status.blames:type_name -> kedge.Blame
-	19, // 15: kedge.Successor.nodes:type_name -> kedge.Hello
-	4,  // 16: kedge.Notice.left:type_name -> kedge.Left
-	18, // 17: kedge.Notice.blames:type_name -> kedge.Blame
-	20, // 18: kedge.Notice.reached:type_name -> kedge.Outcome
-	19, // 19: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	21, // 20: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	22, // 21: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	23, // 22: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	24, // 23: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	16, // 24: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	25, // 25: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	26, // 26: kedge.NodeStatus.endings:type_name -> kedge.Endings
-	27, // 27: kedge.NodeStatus.exam:type_name -> kedge.Exam
-	8,  // 28: kedge.RunStatus.newer:type_name -> kedge.Newer
-	12, // 29: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	28, // 30: kedge.Event.tiers:type_name -> kedge.TierBytes
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 14: kedge.Status.blames:type_name -> kedge.Blame
+	20, // 15: kedge.Successor.nodes:type_name -> kedge.Hello
+	5,  // 16: kedge.Notice.left:type_name -> kedge.Left
+	19, // 17: kedge.Notice.blames:type_name -> kedge.Blame
+	4,  // 18: kedge.Notice.rhythm:type_name -> kedge.Rhythm
+	21, // 19: kedge.Notice.reached:type_name -> kedge.Outcome
+	20, // 20: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	22, // 21: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	23, // 22: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	24, // 23: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	25, // 24: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	17, // 25: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	26, // 26: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	27, // 27: kedge.NodeStatus.endings:type_name -> kedge.Endings
+	28, // 28: kedge.NodeStatus.exam:type_name -> kedge.Exam
+	9,  // 29: kedge.RunStatus.newer:type_name -> kedge.Newer
+	13, // 30: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	29, // 31: kedge.Event.tiers:type_name -> kedge.TierBytes
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -2159,7 +2227,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

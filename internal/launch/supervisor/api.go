@@ -33,14 +33,15 @@ type Config struct {
 	Deadline                      time.Time
 	SameNodes, Chain              bool
 	ChainAhead                    time.Duration
-	Left                          *pb.Left    // by the last `kedge run`
-	Unfinished                    bool        // as in its History
-	Interrupted                   bool        // the last `kedge run` did not finish, though its last run may have
-	EndedAt                       *uint64     // the newest checkpoint that it knew of, if there was one
-	Reached                       *pb.Outcome // as in its History
-	Lenient                       bool        // the command may exit with 0 although its model could not start
-	Errand                        bool        // the command is an operator's, and does not run the job
-	Blames                        []*pb.Blame // as in its History
+	Left                          *pb.Left      // by the last `kedge run`
+	Unfinished                    bool          // as in its History
+	Interrupted                   bool          // the last `kedge run` did not finish, though its last run may have
+	EndedAt                       *uint64       // the newest checkpoint that it knew of, if there was one
+	Reached                       *pb.Outcome   // as in its History
+	Lenient                       bool          // the command may exit with 0 although its model could not start
+	Errand                        bool          // the command is an operator's, and does not run the job
+	Rhythm                        time.Duration // as in its History, if it had the same command
+	Blames                        []*pb.Blame   // as in its History
 }
 
 // New returns a job's supervisor, which must have an ID of its own. With strays, an earlier `kedge run` may have left ranks behind.
@@ -64,6 +65,7 @@ type History struct {
 	Heir       string        // the allocation that has been offered the job, or has it
 	Failure    Failure       // the last
 	Blames     []*pb.Blame   // the cases against nodes, of this allocation and earlier ones
+	Rhythm     time.Duration // the longest that the job has had, with its start; 0 until that is known
 	Exam       uint64        // as in pb.Launcher
 }
 

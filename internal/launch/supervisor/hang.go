@@ -23,9 +23,11 @@ type pulse struct {
 	hangAfter time.Duration
 	toTheEnd  bool // silence counts also once every rank has left
 
-	longest time.Duration // silence that the job ended by itself, or was killed for
-	saves   int
-	lastID  uint64
+	longest   time.Duration // silence that the job ended by itself, or was killed for
+	opening   time.Duration // the longest from a launch until the leader showed its run
+	inherited time.Duration // an earlier allocation's rhythm
+	saves     int
+	lastID    uint64
 
 	unanswered  silence
 	suspended   int
@@ -82,6 +84,9 @@ func (p *pulse) update(o Observation, run *pb.RunStatus) {
 	if run == nil {
 		return
 	}
+	if !p.seen {
+		p.opening = max(p.opening, now.Sub(p.heard))
+	}
 	if run.LastId > p.lastID {
 		p.lastID, p.saves = run.LastId, p.saves+1
 	}
@@ -106,6 +111,14 @@ func (p *pulse) update(o Observation, run *pb.RunStatus) {
 	p.seen, p.left = true, idleMs == math.MaxInt64
 }
 
+// rhythm returns the longest silence that the job is known to have, or 0 if it has not shown that yet.
+func (p *pulse) rhythm() time.Duration {
+	if p.saves < rhythmSaves {
+		return p.inherited
+	}
+	return max(p.longest, p.opening, time.Millisecond)
+}
+
 // hang describes the hang, if there is one.
 func (p *pulse) hang(now time.Time, run *pb.RunStatus) string {
 	silence := now.Sub(p.heard)
@@ -113,8 +126,12 @@ func (p *pulse) hang(now time.Time, run *pb.RunStatus) string {
 		return fmt.Sprintf("a rank left without kedge_close, and the other %d have been silent for %v", run.GetConnected(), silence.Round(time.Second))
 	}
 	limit := p.hangAfter
-	if limit == 0 && p.saves >= rhythmSaves {
-		limit = max(waits.MinSilence, silenceFactor*p.longest)
+	if rhythm := p.rhythm(); limit == 0 && rhythm > 0 {
+		// Once this allocation knows the job's steps, a long start excuses nothing but a start.
+		if p.seen && p.saves >= rhythmSaves {
+			rhythm = p.longest
+		}
+		limit = max(waits.MinSilence, silenceFactor*max(rhythm, p.longest))
 	}
 	quiet := min(silence, now.Sub(p.excused))
 	if limit != 0 && quiet > limit {

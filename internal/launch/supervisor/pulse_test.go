@@ -67,3 +67,20 @@ func TestRanksThatGoOnAskingForAdviceDoNotHideAStoppedOne(t *testing.T) {
 	require.Contains(t, verdict, "stopped by a signal")
 	require.Equal(t, 13*time.Second, after)
 }
+
+func TestAHangAtTheStartIsKnownByTheLastAllocationsRhythm(t *testing.T) {
+	first := pulse{}
+	first.start(start)
+	status := &pb.Status{Nodes: []*pb.NodeStatus{{Up: true, Connected: 1}}}
+	for id := range uint64(3) {
+		first.update(Observation{Now: start.Add(time.Duration(20+id) * time.Minute), Status: status}, &pb.RunStatus{LastId: id})
+	}
+	require.Equal(t, 20*time.Minute, first.rhythm())
+	require.NotEmpty(t, first.hang(start.Add(33*time.Minute), &pb.RunStatus{}), "its steps are short")
+
+	next := pulse{inherited: 20 * time.Minute}
+	next.start(start)
+	require.Empty(t, next.hang(start.Add(79*time.Minute), nil))
+	require.NotEmpty(t, next.hang(start.Add(81*time.Minute), nil))
+	require.Empty(t, next.hang(start.Add(5*time.Hour), nil), "if that was a long start, the next gets through")
+}

@@ -79,7 +79,7 @@ func newSupervisor(c Config, shape Shape, name string, now time.Time) *superviso
 		Config: c, name: name, since: now,
 		layout:   layout{Shape: shape, given: shape.Ranks > 0, spares: c.Spares, watched: c.Watched, joined: now, used: map[string]bool{}},
 		narrator: narrator{missed: map[string]bool{}, disks: map[string]bool{}},
-		pulse:    pulse{hangAfter: c.HangAfter, toTheEnd: shape.Direct && c.HangAfter > 0},
+		pulse:    pulse{hangAfter: c.HangAfter, inherited: c.Rhythm, toTheEnd: shape.Direct && c.HangAfter > 0},
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.Watched, sameNodes: c.SameNodes},
 	}
 	s.court = court{Judge: blame.New(c.Blames, now), layout: &s.layout, seen: &s.Observation, out: &s.out}
@@ -163,7 +163,7 @@ func (s *supervisor) run() *pb.RunStatus {
 func (s *supervisor) History() History {
 	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took,
 		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to, Unfinished: s.Unfinished, Reached: s.Reached,
-		Failure: s.failure.counted(s.failures, s.before, s.last), Blames: s.court.Cases(), Exam: s.court.exam.serial}
+		Failure: s.failure.counted(s.failures, s.before, s.last), Rhythm: s.pulse.rhythm(), Blames: s.court.Cases(), Exam: s.court.exam.serial}
 }
 
 func (s *supervisor) Calm(while time.Duration) bool {

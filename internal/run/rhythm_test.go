@@ -1,0 +1,24 @@
+package run
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/control/jobstate"
+)
+
+func TestOnlyTheSameCommandOfAnUnfinishedJobInheritsItsRhythm(t *testing.T) {
+	p, command := &poster{next: make(chan post, 1), latest: post{state: jobstate.Running}}, []string{"srun", "./model"}
+	p.noteRhythm(command, time.Minute)
+	require.Len(t, p.next, 1)
+	<-p.next
+	p.noteRhythm(command, 90*time.Second)
+	require.Empty(t, p.next, "the store has one that will do")
+
+	require.Equal(t, time.Minute, inheritedSilence(p.rhythm.Load(), command, true))
+	require.Zero(t, inheritedSilence(p.rhythm.Load(), command, false))
+	require.Zero(t, inheritedSilence(p.rhythm.Load(), []string{"srun", "./other"}, true))
+	require.Zero(t, inheritedSilence(nil, command, true))
+}
