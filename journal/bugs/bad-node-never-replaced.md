@@ -1,6 +1,6 @@
 # One bad node ended a campaign, beside idle spares
 
-Scripts: `bad-node-never-replaced.sh`, `crashing-node.sh`, `crashing-nodes-under-mpirun.sh`, `hanging-node.sh`, `slow-node.sh` and `model-bug-blames-no-node.sh`. A model that ran 0.6.0 under Slurm found it.
+Scripts: `bad-node-never-replaced.sh`, `crashing-node.sh`, `crashing-nodes-under-mpirun.sh`, `hanging-node.sh`, `member-evicts-bad-node.sh`, `slow-node.sh` and `model-bug-blames-no-node.sh`. A model that ran 0.6.0 under Slurm found it.
 
 **How it showed.** A node killed every rank on it, while its agent stayed well. `kedge run` launched there four times, and gave up.
 

@@ -26,6 +26,7 @@ type court struct {
 
 	unmarked *pb.Status // this moment's, as the leader gave it
 	crashed  bool       // some launch has
+	hidden   bool       // the last launch had a watched job's outputs behind links, so the try without them comes before an eviction
 	evicted  time.Time  // when a node last was
 	savedID  uint64     // the last save that the judge has heard of
 	exam     exam
@@ -135,7 +136,7 @@ func (c *court) accuse(f blame.Failure, charged bool) {
 		f.Suspects = nil
 	}
 	f.Charged, c.crashed = charged, true
-	c.Failed(c.seen.Now, f, c.canReplace)
+	c.Failed(c.seen.Now, f, func(nodes []string) bool { return !c.hidden && c.canReplace(nodes) })
 	c.announce()
 }
 
@@ -181,6 +182,7 @@ func (c *court) examIsOver(poll time.Duration) bool {
 // launch fills in what the judge wants of a launch.
 func (c *court) launch(p *Plan) {
 	p.Suspicious, c.exam = c.crashed && c.mayEvict(), exam{serial: c.exam.serial}
+	c.hidden = c.layout.watched && p.Renew && !p.LastTry
 	c.Launched(c.layout.slots)
 }
 
