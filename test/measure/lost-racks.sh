@@ -4,7 +4,7 @@
 #   eighth      8 of 64 nodes are lost with their disks
 #   wiped       so are 8 of 24
 #   second      and then one more, once the store is being read
-#   returned    the 8 only lose power, and start again once the store is being read
+#   returned    the 8 only lose power, and start again once a third has been read from the store; no node has had room for a cache
 #   probed      likewise, and the ranks probe before they restore
 # $AGENT may be --diskless.
 # shellcheck disable=SC1091,SC2015,SC2086 # like the script tests, it has their library; the lists of nodes are words
@@ -29,11 +29,11 @@ while len(lost) < 8:
     name = nodes.pop(name)['partners'][0]
 print(*lost)")
 before=$(read_so_far) began=$EPOCHREALTIME
-case $CASE in returned | probed) cluster kill $victims ;; *) cluster kill --wipe $victims ;; esac
-is_reading() { [ "$(read_so_far)" -gt "$((before + 200000))" ]; }
+case $CASE in returned | probed) find k -name '*.cached' -delete; cluster kill $victims ;; *) cluster kill --wipe $victims ;; esac
+is_reading() { [ "$(read_so_far)" -gt "$((before + $1))" ]; }
 case $CASE in
-  second) await is_reading; cluster kill --wipe "$(ask status "[n['hello']['name'] for n in j['nodes'] if n.get('up') and n.get('ranks') and not n.get('voter')][0]")" ;;
-  returned | probed) await is_reading; cluster start $victims ;;
+  second) await is_reading 200000; cluster kill --wipe "$(ask status "[n['hello']['name'] for n in j['nodes'] if n.get('up') and n.get('ranks') and not n.get('voter')][0]")" ;;
+  returned | probed) await is_reading $((nodes * KB * 1024 / 3)); cluster start $victims ;;
 esac
 # The last launch counts.
 has_resumed() { [ "$(tac log | sed '/launch [0-9]*:/q' | grep -c 'restored step [1-9]')" = $nodes ]; }

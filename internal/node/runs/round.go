@@ -318,6 +318,9 @@ func (k *rank) endRestore(ctx context.Context, failure error) error {
 		k.reviewOffer()
 	}
 	k.unrestored = rd.answer(failure, err)
+	if errcode.CodeOf(k.unrestored) == errcode.Overtaken && !k.untold { // it has come back into the round over another connection
+		k.unrestored = errcode.New(errcode.Unreachable, "%v; probe again", k.unrestored)
+	}
 	return k.unrestored
 }
 

@@ -6,38 +6,48 @@
 build_rank
 export T KB=3000
 cat >model.sh <<'M'
-[ $KEDGE_LAUNCH != 1 ] || exec $T/rank 10 durable touch$D/ten$KEDGE_RANK await$D/go 18 19 20 touch$D/twenty$KEDGE_RANK await$D/never
+[ $KEDGE_LAUNCH != 1 ] || PROBE= exec $T/rank 18 19 20 touch$D/twenty$KEDGE_RANK await$D/never
 [ $KEDGE_RANK = 0 ] || unset PROBE
-exec $T/rank await$D/end
+exec $T/rank await$D/never
 M
-all_made() { [ "$(find "$D" -maxdepth 1 -name "$1?" | wc -l)" = 6 ]; }
-all_restored() { [ "$(grep -c 'restored step [12]0' "$D/log")" -ge 6 ]; }
+all_saved() { [ "$(find "$D" -maxdepth 1 -name 'twenty?' | wc -l)" = 6 ]; }
+resumed() { sed -n '/launch 2:/,$p' "$D/log" | grep 'restored step'; }
+all_resumed() { [ "$(resumed | wc -l)" -ge 6 ]; }
 has_event() { grep -qs "\"msg\":\"$1\"" "$C"/logs/node*; }
+# Two nodes without which a restore needs the store for step 10. They have the fewest voters, and not the leader, so that the cluster goes on.
+find_victims() {
+  local pair
+  for pair in $(ask status "*[','.join(pair) for pair in sorted([(a['hello']['name'], b) for a in j['nodes'] if a.get('ranks') for b in a.get('partners', [])
+    if j['leader'] not in (a['hello']['name'], b)], key=lambda pair, j=j: sum(bool(n.get('voter')) for n in j['nodes'] if n['hello']['name'] in pair))]"); do
+    victims=${pair/,/ }
+    op restore-plan --json --without "${pair%,*}" --without "${pair#*,}" |
+      python3 -S -c "import json, sys; j = json.load(sys.stdin); sys.exit(j.get('step') != 10 or not j['tiers'].get('store'))" && return
+  done
+  return 1
+}
 
 # episode NAME LAUNCHES
 episode() {
   export D=$T/$1; C=$D/k S=$D/k/store; mkdir "$D"
-  cluster up --nodes 6 --racks 6 --spares 2 --restore-wait 100s
-  timeout -k 5 200 "$K" run --dir "$C" --ranks 6 --spares 2 --max-failures 1 -- sh "$T/model.sh" >"$D/log" 2>&1 & local run=$! victims node
-  await all_made ten
-  await holds list "not j[0].get('bundles_unsynced')"
-  # The two holders of a bundle, with the fewest voters and not the leader, so that the cluster goes on.
-  victims=$(ask status "*min([(n['hello']['name'], n['partners'][0]) for n in j['nodes'] if n.get('ranks')], key=lambda pair, j=j:
-    sum(bool(n.get('voter')) + 9 * (n['hello']['name'] == j['leader']) for n in j['nodes'] if n['hello']['name'] in pair))") || no_setup "no status"
-  cluster kill store; touch "$D/go"
-  await all_made twenty
+  local flags=(--nodes 6 --racks 6 --spares 2 --restore-wait 100s) victims node
+  cluster up "${flags[@]}"
+  "$K" run --dir "$C" --ranks 6 --spares 2 -- "$T/rank" 10 durable >"$D/log" 2>&1 || no_setup "$(cat "$D/log")"
+  cluster down; touch "$D/later"; rm -f "$C"/logs/node*
+  cluster up "${flags[@]}" -- --drain-rate 1kB/s
+  "$K" run --dir "$C" --ranks 6 --spares 2 --max-failures 1 -- sh "$T/model.sh" >"$D/log" 2>&1 & local run=$!
+  await all_saved
+  await find_victims
+  cluster kill store
   cluster freeze $victims
-  for node in $victims; do find "$C/$node" -name '*.bundle' ! -newer "$D/go" -delete; done # or they would end the read themselves
+  for node in $victims; do find "$C/$node" \( -name '*.cached' -o -name '*.bundle' ! -newer "$D/later" \) -delete; done # or they would end the read themselves
   await has_event fall-back
   cluster thaw $victims
-  within 120 all_restored || wrong "$1: no restore: $(cat "$D/log")"
-  cluster start store; touch "$D/end"
-  wait $run || wrong "$1: the job failed: $(cat "$D/log")"
+  within 90 all_resumed || wrong "$1: no restore: $(cat "$D/log")"
+  kill -9 $run; cluster down
   grep "kedge run" "$D/log"
-  [ "$(grep -c 'restored step 20' "$D/log")" = 6 ] && ! grep -q 'restored step 10\|WRONG' "$D/log" || wrong "$1: not every rank has step 20"
+  [ "$(resumed | grep -c 'step 20')" = 6 ] && ! resumed | grep 'step 10' || wrong "$1: not every rank has step 20"
   [ "$(grep -c 'launch [0-9]*:' "$D/log")" = "$2" ] || wrong "$1: not $2 launches"
   [ "$2" = 3 ] || has_event overtaken || wrong "$1: the leader has not said why"
-  cluster down
 }
 episode untold 2 & untold=$!
 PROBE=1 episode told 3 & told=$!
