@@ -38,3 +38,4 @@ The others were weighed by reading.
 
 - The first script expected a relaunch, and got none. The nodes that came back also had the older checkpoint, so they ended its read at once, and a launch would have cost more than the one second at stake. Kedge was right.
 - The rest of the read was first estimated from where the leader believed the bundles to be. With holders whose files were gone, and a store that was down, that came to nothing, and the job sat out `--restore-wait`. A read that stands still now counts for as long again.
+- The script first took a node and its listed partner for the two holders. In one run of six a hedge had left a third copy of the older checkpoint, so its restore ended before anything came back. The script now asks the leader's plan which two nodes leave a share to the store.

@@ -7,12 +7,14 @@ build_rank
 export T KB=3000
 cat >model.sh <<'M'
 [ $KEDGE_LAUNCH != 1 ] || PROBE= exec $T/rank 18 19 20 touch$D/twenty$KEDGE_RANK await$D/never
+until [ -e $D/go ]; do sleep 0.05; done
 [ $KEDGE_RANK = 0 ] || unset PROBE
 exec $T/rank await$D/never
 M
 all_saved() { [ "$(find "$D" -maxdepth 1 -name 'twenty?' | wc -l)" = 6 ]; }
 resumed() { sed -n '/launch 2:/,$p' "$D/log" | grep 'restored step'; }
 all_resumed() { [ "$(resumed | wc -l)" -ge 6 ]; }
+launched_without() { ! grep 'launch [0-9]*:' "$D/log" | tail -1 | grep -qw "$1\|$2"; }
 has_event() { grep -qs "\"msg\":\"$1\"" "$C"/logs/node*; }
 # Two nodes without which a restore needs the store for step 10. They have the fewest voters, and not the leader, so that the cluster goes on.
 find_victims() {
@@ -26,7 +28,7 @@ find_victims() {
   return 1
 }
 
-# episode NAME LAUNCHES
+# episode NAME RELAUNCHES
 episode() {
   export D=$T/$1; C=$D/k S=$D/k/store; mkdir "$D"
   local flags=(--nodes 6 --racks 6 --spares 2 --restore-wait 100s) victims node
@@ -40,16 +42,17 @@ episode() {
   cluster kill store
   cluster freeze $victims
   for node in $victims; do find "$C/$node" \( -name '*.cached' -o -name '*.bundle' ! -newer "$D/later" \) -delete; done # or they would end the read themselves
+  await launched_without $victims; touch "$D/go"
   await has_event fall-back
   cluster thaw $victims
   within 90 all_resumed || wrong "$1: no restore: $(cat "$D/log")"
-  kill -9 $run; cluster down
+  disown $run; kill -9 $run; cluster down
   grep "kedge run" "$D/log"
   [ "$(resumed | grep -c 'step 20')" = 6 ] && ! resumed | grep 'step 10' || wrong "$1: not every rank has step 20"
-  [ "$(grep -c 'launch [0-9]*:' "$D/log")" = "$2" ] || wrong "$1: not $2 launches"
-  [ "$2" = 3 ] || has_event overtaken || wrong "$1: the leader has not said why"
+  [ "$(grep -c 'launched again' "$D/log")" = "$2" ] && ! grep 'exit status' "$D/log" || wrong "$1: not $2 launches for its sake"
+  [ "$2" = 1 ] || has_event overtaken || wrong "$1: the leader has not said why"
 }
-episode untold 2 & untold=$!
-PROBE=1 episode told 3 & told=$!
+episode untold 0 & untold=$!
+PROBE=1 episode told 1 & told=$!
 wait $untold && wait $told || exit
 right "both jobs went on from step 20"
