@@ -24,19 +24,21 @@ type chain struct {
 	runner *runner
 	own    turns.Newcomer
 
-	heir      bool          // it is to take the job over, and has yet to
-	hasTurn   bool          // it has had it, even if that has passed on since
-	stocked   bool          // --successors have been submitted
-	followed  bool          // some are known to wait, at the end
-	deferral  time.Duration // for which it is to stay in the queue
-	behind    turns.Member  // whose turn it was then
-	submitter context.Context
-	enough    context.CancelFunc // ends the tries to submit
+	heir     bool          // it is to take the job over, and has yet to
+	hasTurn  bool          // it has had it, even if that has passed on since
+	stocked  bool          // --successors have been submitted
+	followed bool          // some are known to wait, at the end
+	deferral time.Duration // for which it is to stay in the queue
+	behind   turns.Member  // whose turn it was then
+	acting   context.Context
+	enough   context.CancelFunc // ends acting, and so the tries to submit and the watch for signals
 
 	mu        sync.Mutex
 	told      chan struct{} // closed once all errands so far are done
 	cancelled []string
 }
+
+const wasCancelled = " was cancelled, or stopped by a signal"
 
 // maxSuccessors keeps a slip of the finger from flooding the queue.
 const maxSuccessors = 100
@@ -151,7 +153,7 @@ func (c *chain) stock(ctx context.Context, wanted int) {
 	if s.Phase == turns.Over || s.Phase != "" && s.Holder.Allocation != c.own.Allocation {
 		return
 	}
-	waiting, err := slurm.Waiting(c.submitter, p, s.Queued)
+	waiting, err := slurm.Waiting(c.acting, p, s.Queued)
 	if gone := slices.DeleteFunc(slices.Clone(s.Queued), func(id string) bool { return slices.Contains(waiting, id) }); err == nil {
 		c.note(ctx, func(s *turns.State) {
 			for _, id := range gone {
@@ -161,7 +163,7 @@ func (c *chain) stock(ctx context.Context, wanted int) {
 	}
 	for n := len(waiting); n < wanted && err == nil; n++ {
 		var id string
-		if id, err = c.Submit(c.submitter, p); err == nil {
+		if id, err = c.Submit(c.acting, p); err == nil {
 			// It may have started already. If the chain has ended meanwhile, it is cancelled with the others.
 			c.noteAnyway(ctx, func(s *turns.State) {
 				if s.Holder.Job != id {
@@ -171,7 +173,7 @@ func (c *chain) stock(ctx context.Context, wanted int) {
 			c.say("submitted Slurm job " + id + " to take over")
 		}
 	}
-	if err != nil && c.submitter.Err() == nil {
+	if err != nil && c.acting.Err() == nil {
 		c.say("no more successors could be submitted, and this job will be requeued at its stop: " + err.Error())
 	}
 }
@@ -193,10 +195,10 @@ func (c *chain) takeBack(ctx context.Context) {
 
 // heedSignals records a cancel at once, since Slurm may kill this process before its last drain has ended.
 func (c *chain) heedSignals(ctx context.Context) {
-	for heeded := 0; rpc.Sleep(ctx, waits.LookEvery); {
+	for heeded := 0; rpc.Sleep(c.acting, waits.LookEvery); {
 		signals := c.runner.signalsSoFar()
-		if slices.ContainsFunc(signals[heeded:], isRequest) && !slurm.IsEndedBySite(ctx) {
-			c.close(ctx, c.own.Allocation+" was cancelled, or stopped by a signal")
+		if slices.ContainsFunc(signals[heeded:], isRequest) && slurm.IsEndedByPerson(c.acting, patience(&c.runner.Config, nil)) {
+			c.close(ctx, c.own.Allocation+wasCancelled)
 			return
 		}
 		heeded = len(signals)
@@ -248,7 +250,7 @@ func (c *chain) end(ctx context.Context, result Result, err error) {
 	c.wait()
 	r := c.runner
 	failed := err != nil && r.launched && result.Outcome != Stopped
-	asked := !result.Requeue && slices.ContainsFunc(r.signalsSoFar(), isRequest) && !slurm.IsEndedBySite(ctx)
+	asked := !result.Requeue && slices.ContainsFunc(r.signalsSoFar(), isRequest) && slurm.IsEndedByPerson(ctx, patience(&r.Config, r.emit))
 	switch {
 	case result.Heir != "":
 		c.note(ctx, func(s *turns.State) {
@@ -260,7 +262,7 @@ func (c *chain) end(ctx context.Context, result Result, err error) {
 	case result.Halted:
 		c.close(ctx, "the job was halted in "+c.own.Allocation)
 	case asked:
-		c.close(ctx, c.own.Allocation+" was cancelled, or stopped by a signal")
+		c.close(ctx, c.own.Allocation+wasCancelled)
 	case err == nil && result.Outcome == Finished:
 		c.close(ctx, "the job has finished in "+c.own.Allocation)
 	case err == nil && result.Outcome == GaveUp, failed && len(r.signalsSoFar()) == 0:

@@ -47,7 +47,9 @@ func (r *runner) requeue(ctx context.Context, reason string) error {
 		r.chain.Defer(ctx, r.chain.deferral, r.chain.behind)
 	}
 	if errors.Is(err, slurm.ErrCancelled) {
-		r.emit(Event{Kind: "requeue", Text: err.Error()})
+		if r.emit(Event{Kind: "requeue", Text: err.Error()}); r.chain != nil {
+			r.chain.close(ctx, r.chain.own.Allocation+wasCancelled)
+		}
 		return nil
 	}
 	return err

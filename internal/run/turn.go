@@ -30,7 +30,7 @@ func runInTurn(ctx context.Context, r *runner) (result Result, err error) {
 		return Result{}, err
 	}
 	c := &chain{Chain: link, runner: r, own: link.Newcomer()}
-	c.submitter, c.enough = context.WithCancel(ctx)
+	c.acting, c.enough = context.WithCancel(ctx)
 	defer c.enough()
 	c.own.Eager, r.chain = r.TakeOver && link.IsFirst(), c
 	if len(link.Undone) > 0 {

@@ -7,3 +7,5 @@ Scripts: `late-successor-cancelled.sh` and `successors-start-together.sh`, in `t
 **Fix.** See [the design](../several-successors.md).
 
 **Cost.** The successor of a job that was killed outright now resumes it, where it used to leave. `chain-leaves-no-orphan.sh` asked for that, and for the cancel of a late one, so it now asks for the new rules.
+
+**A slip in the first version,** found by reading. If the controller did not answer at a SIGTERM, the holder took that for a cancel, even after a requeue. It now asks again, and records nothing without an answer. The script is `requeue-taken-for-cancel.sh`.

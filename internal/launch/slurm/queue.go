@@ -69,12 +69,17 @@ func (s standing) fate(restarts int) turns.Fate {
 	return turns.Alive
 }
 
-// IsEndedBySite reports whether a signal to this job is known to be no person's wish that it end: Slurm has requeued or preempted it, or its time is up.
-func IsEndedBySite(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+// IsEndedByPerson reports whether a signal to this job is known to be a person's wish that it end. It is not if Slurm has requeued or preempted it, or its time is up.
+func IsEndedByPerson(ctx context.Context, p Patience) bool {
+	ctx, cancel := context.WithTimeout(ctx, p.Limit)
 	defer cancel()
-	job, _ := askStanding(ctx)
-	return job.requeued || job.ending && !job.ended || job.preemptedAt > 0 && (!job.ending || job.preemptedAtOnce())
+	var job standing
+	err := p.insist(ctx, func(ctx context.Context) (err error) {
+		job, err = askStanding(ctx)
+		return err
+	})
+	timedOut, inGrace := job.ending && !job.ended, job.preemptedAt > 0 && !job.ending
+	return err == nil && !job.requeued && !timedOut && !inGrace && !job.preemptedAtOnce()
 }
 
 // Waiting returns those of some jobs that are in the queue, or are on their way in or out of it.
