@@ -39,11 +39,11 @@ func (a *Allocation) guard(r Request, hosts []string) (release func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var steps sync.WaitGroup
 	steps.Go(func() {
-		var failed []string // where the last guards have gone
+		var failed []string // where guards have lately gone
 		for pause := time.Duration(0); rpc.Sleep(ctx, pause); {
 			groups := a.ByComponent(without(hosts, failed))
 			if len(groups) == 0 {
-				groups = a.ByComponent(hosts)
+				groups, failed = a.ByComponent(hosts), nil
 			}
 			if len(groups) == 0 {
 				return
@@ -57,9 +57,10 @@ func (a *Allocation) guard(r Request, hosts []string) (release func()) {
 				case <-squad.news:
 				}
 			}
-			if failed, pause = squad.fallen(), min(2*pause+waits.FirstRevival, waits.LastRevival); time.Since(began) > waits.LastRevival {
-				pause = 0
+			if pause = min(2*pause+waits.FirstRevival, waits.LastRevival); time.Since(began) > waits.LastRevival {
+				pause, failed = 0, nil
 			}
+			failed = append(failed, squad.fallen()...)
 		}
 	})
 	return func() {
@@ -131,7 +132,7 @@ func (s *squad) stand(ctx context.Context, a *Allocation, argv ...string) {
 		defer io.Copy(io.Discard, said) //nolint:errcheck // srun must not wait for a reader
 		for lines := bufio.NewScanner(said); lines.Scan(); tell() {
 			a.tracker.Overhear(lines.Bytes())
-			if match := taskGone.FindStringSubmatch(lines.Text()); match != nil {
+			if match := taskGone.FindStringSubmatch(lines.Text()); match != nil && (match[2] != "" || !deaf.Load()) { // or else this process has ended it
 				hosts, _ := topology.Expand(match[1] + match[2]) // one that is missed only counts for a guard
 				s.mu.Lock()
 				s.gone = append(s.gone, hosts...)

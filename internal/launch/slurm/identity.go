@@ -27,6 +27,9 @@ type Self struct {
 // Identify asks Slurm which job this is. Slurm sets the variables of an array's task, and the count
 // of restarts, only for a job that has them. Any other keeps those of the job that submitted it.
 func Identify(ctx context.Context, p Patience) (*Self, error) {
+	if _, err := ThisJob(); err != nil { // which no wait would mend
+		return nil, err
+	}
 	id := os.Getenv("SLURM_JOB_ID")
 	listing, err := p.output(ctx, "scontrol", "--local", "show", "job", id)
 	if err != nil {

@@ -27,8 +27,8 @@ var (
 	away = regexp.MustCompile(`(?i)unable to contact slurm controller|timed out|zero bytes were transmitted|connection (refused|reset|failure)|` +
 		`standby mode|temporarily unavailable|rate limit|try again`)
 	unknownJob = regexp.MustCompile(`(?i)invalid job id`)
-	// lasting matches ESLURM_INVALID_JOB_ID, ESLURM_DISABLED and ESLURM_BATCH_ONLY.
-	lasting = regexp.MustCompile(`(?i)invalid job id|presently disabled|only batch jobs`)
+	// lasting matches ESLURM_INVALID_JOB_ID, ESLURM_DISABLED, ESLURM_BATCH_ONLY, and a machine that has no slurm.conf.
+	lasting = regexp.MustCompile(`(?i)invalid job id|presently disabled|only batch jobs|configuration (source|file)`)
 )
 
 // final is an error after which there is no other try.

@@ -33,7 +33,7 @@ type sigwatch struct {
 
 // StartSigwatch keeps the last launch's sigwatch if that is on one of hosts and still answers, since a new step takes two calls.
 func (a *Allocation) StartSigwatch(hosts []string) error {
-	if w := a.sigwatch; w != nil && w.begun.Load() && slices.Contains(hosts, w.host) && w.answers(waits.PeekTimeout) {
+	if w := a.sigwatch; w != nil && w.begun.Load() && slices.Contains(hosts, w.host) && w.answers(waits.AskTimeout) {
 		return nil
 	}
 	a.sigwatch.dismiss()
