@@ -64,3 +64,7 @@ A run under Slurm then showed a fault that the seeds had missed. A node hung, an
 ## A hang at the start of an allocation
 
 A job's hangs were noticed only after two saves under the same `kedge run`. But a new allocation is where new nodes are met, and one that hangs `MPI_Init` held the job until its time limit. The notice now carries the longest silence, with the start, and a hash of the command. It is not used after a run that came to its end, since the script may then have only its own work left.
+
+## Crowded machines
+
+Where most nodes' ranks wait for cores, as when many agents share one machine, one of them is often 1.3 times worse than the median for seconds on end. So a wait for cores counts only while the median node loses under a sixth of its time. That was reasoned, and no false eviction had been seen.

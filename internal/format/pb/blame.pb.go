@@ -135,7 +135,8 @@ type Exam struct {
 	Stuck         uint32                 `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`                                   // those with a thread that was stopped, or in uninterruptible sleep, throughout
 	Stopped       uint32                 `protobuf:"varint,8,opt,name=stopped,proto3" json:"stopped,omitempty"`                               // those of them that were stopped
 	Idle          uint32                 `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"`                                     // those that hardly ran
-	Denied        float32                `protobuf:"fixed32,5,opt,name=denied,proto3" json:"denied,omitempty"`                                // the largest share of the time for which a rank was stopped or waited for a core
+	Denied        float32                `protobuf:"fixed32,5,opt,name=denied,proto3" json:"denied,omitempty"`                                // the largest share of the time for which a rank waited for a core
+	Paused        float32                `protobuf:"fixed32,9,opt,name=paused,proto3" json:"paused,omitempty"`                                // and for which one was stopped
 	SumNs         int64                  `protobuf:"varint,6,opt,name=sum_ns,json=sumNs,proto3" json:"sum_ns,omitempty"`                      // the processor time of a fixed sum, on the slowest of a few of the ranks' cores
 	FilesStalled  bool                   `protobuf:"varint,7,opt,name=files_stalled,json=filesStalled,proto3" json:"files_stalled,omitempty"` // the file system of the ranks' directory did not answer
 	unknownFields protoimpl.UnknownFields
@@ -210,6 +211,13 @@ func (x *Exam) GetIdle() uint32 {
 func (x *Exam) GetDenied() float32 {
 	if x != nil {
 		return x.Denied
+	}
+	return 0
+}
+
+func (x *Exam) GetPaused() float32 {
+	if x != nil {
+		return x.Paused
 	}
 	return 0
 }
@@ -349,14 +357,15 @@ var File_blame_proto protoreflect.FileDescriptor
 
 const file_blame_proto_rawDesc = "" +
 	"\n" +
-	"\vblame.proto\x12\x05kedge\"\xcc\x01\n" +
+	"\vblame.proto\x12\x05kedge\"\xe4\x01\n" +
 	"\x04Exam\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05ranks\x18\x02 \x01(\rR\x05ranks\x12\x14\n" +
 	"\x05stuck\x18\x03 \x01(\rR\x05stuck\x12\x18\n" +
 	"\astopped\x18\b \x01(\rR\astopped\x12\x12\n" +
 	"\x04idle\x18\x04 \x01(\rR\x04idle\x12\x16\n" +
-	"\x06denied\x18\x05 \x01(\x02R\x06denied\x12\x15\n" +
+	"\x06denied\x18\x05 \x01(\x02R\x06denied\x12\x16\n" +
+	"\x06paused\x18\t \x01(\x02R\x06paused\x12\x15\n" +
 	"\x06sum_ns\x18\x06 \x01(\x03R\x05sumNs\x12#\n" +
 	"\rfiles_stalled\x18\a \x01(\bR\ffilesStalled\"\x9b\x03\n" +
 	"\x05Blame\x12\x12\n" +

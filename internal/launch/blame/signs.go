@@ -1,6 +1,9 @@
 package blame
 
 import (
+	"cmp"
+	"maps"
+	"math"
 	"slices"
 
 	"halyard.example/kedge/internal/format/pb"
@@ -43,33 +46,37 @@ func Hang(slots []string, exams map[string]*pb.Exam) Failure {
 // slowSign is how much longer than the median a node must take. Processors of one kind differ by about a tenth.
 const slowSign = 1.3
 
+// crowded is the stretch from which most nodes are short of cores. Which of them is shortest is then a matter of chance.
+const crowded = 1.2
+
 // laggards returns the nodes that would take far longer than most over the same work, and by what factor.
 func laggards(exams map[string]*pb.Exam) map[string]float64 {
-	var sums, denials []float64
-	for _, e := range exams {
-		if e.Ranks > 0 {
-			sums, denials = append(sums, float64(e.SumNs)), append(denials, stretch(e))
+	exams = maps.Clone(exams)
+	maps.DeleteFunc(exams, func(_ string, e *pb.Exam) bool { return e.Ranks == 0 })
+	if len(exams) == 0 {
+		return nil
+	}
+	factors := map[string]float64{}
+	weigh := func(sign func(*pb.Exam) float64, mostUsual float64) {
+		var all []float64
+		for _, e := range exams {
+			all = append(all, sign(e))
+		}
+		if usual := median(all); usual > 0 && usual < mostUsual {
+			for node, e := range exams {
+				factors[node] = cmp.Or(factors[node], 1) * max(1, sign(e)/usual)
+			}
 		}
 	}
-	slow := map[string]float64{}
-	if len(sums) == 0 {
-		return slow
-	}
-	usualSum, usualStretch := median(sums), median(denials)
-	for node, e := range exams {
-		factor := stretch(e) / usualStretch
-		if usualSum > 0 {
-			factor *= max(1, float64(e.SumNs)/usualSum)
-		}
-		if e.Ranks > 0 && factor >= slowSign {
-			slow[node] = factor
-		}
-	}
-	return slow
+	weigh(func(e *pb.Exam) float64 { return float64(e.SumNs) }, math.Inf(1))
+	weigh(func(e *pb.Exam) float64 { return stretch(e.Denied) }, crowded)
+	weigh(func(e *pb.Exam) float64 { return stretch(e.Paused) }, crowded)
+	maps.DeleteFunc(factors, func(_ string, factor float64) bool { return factor < slowSign })
+	return factors
 }
 
-// stretch is how much longer a rank takes for being kept off its core.
-func stretch(e *pb.Exam) float64 { return 1 / max(0.1, 1-float64(e.Denied)) }
+// stretch is how much longer a rank takes for losing a share of its time.
+func stretch(lost float32) float64 { return 1 / max(0.1, 1-float64(lost)) }
 
 // median takes the lower of two.
 func median(values []float64) float64 {

@@ -64,7 +64,8 @@ func (e *Examiner) Examine(ctx context.Context, pids []int) *pb.Exam {
 		if used.ran.Seconds() < idleShare*span && used.turns < idleTurns {
 			result.Idle++
 		}
-		result.Denied = max(result.Denied, float32(min(1, used.waited.Seconds()/span+float64(stops[i])/glances)))
+		result.Denied = max(result.Denied, float32(used.waited.Seconds()/span))
+		result.Paused = max(result.Paused, float32(stops[i])/glances)
 	}
 	result.FilesStalled = e.asking.Load()
 	return result

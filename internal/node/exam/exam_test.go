@@ -25,7 +25,7 @@ func TestAnExamTellsAStoppedRankFromOneThatWaits(t *testing.T) {
 	const gone = 1 << 30
 	e := new(Examiner).Examine(t.Context(), []int{sleeper(t, 'S'), sleeper(t, stopped), gone})
 	require.Equal(t, []uint32{2, 1, 1, 2}, []uint32{e.Ranks, e.Stuck, e.Stopped, e.Idle})
-	require.EqualValues(t, 1, e.Denied)
+	require.EqualValues(t, 1, e.Paused)
 	require.Greater(t, e.SumNs, int64(sumTerms/10), "the compiler has dropped the sum")
 }
 
