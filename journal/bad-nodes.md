@@ -68,3 +68,9 @@ A job's hangs were noticed only after two saves under the same `kedge run`. But 
 ## Crowded machines
 
 Where most nodes' ranks wait for cores, as when many agents share one machine, one of them is often 1.3 times worse than the median for seconds on end. So a wait for cores counts only while the median node loses under a sixth of its time. That was reasoned, and no false eviction had been seen.
+
+## Two costs of doubt
+
+A hang may have been a long step, so the next launch is given four times as long. That made the second hang on a bad node last 40 minutes. It now stays at 10 if the exam has shown a stopped rank, or a node without its files. A rank that is merely in the kernel may be writing a large file, so it still gets the longer time.
+
+A job with `--sizes` would shrink sooner than use an evicted node. With a doubtful case, a stalled file could thus cost it a spare after all. Such a node is avoided at that price only until the job gets on.

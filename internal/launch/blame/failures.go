@@ -224,3 +224,12 @@ func (j *Judge) EvictStranded() {
 	j.loop.tried, j.loop.stranded = append(j.loop.tried, int(d.Slot)), nil
 	j.try(d)
 }
+
+// IsHopeless reports whether a job would do better with fewer nodes than with this one. A doubtful case holds only until the job gets on.
+func (j *Judge) IsHopeless(node string) bool {
+	d := j.cases[node]
+	if d == nil || !IsEvicted(d.Blame) || d.Fault == pb.Blame_SLOW {
+		return false
+	}
+	return !d.Doubtful || slices.Contains(j.loop.tried, int(d.Slot))
+}

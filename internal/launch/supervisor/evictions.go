@@ -57,12 +57,13 @@ func (c *court) markEvicted() {
 		if n.Troubles++; blame.IsEvicted(b) && n.Sick == "" {
 			n.Sick = b.Node + " is evicted, since " + b.Why
 		}
-		if blame.IsEvicted(b) && b.Fault != pb.Blame_SLOW { // any other spare is better
+		if c.IsHopeless(b.Node) {
 			n.Troubles += hopeless
 		}
 	}
 }
 
+// hopeless troubles put a node behind every other spare, and out of a job that can shrink.
 const hopeless = 1 << 16
 
 // announce tells of the judge's verdicts, and has them take effect.
@@ -127,7 +128,8 @@ func (c *court) awaitedEvictions() (names []string) {
 }
 
 // accuse puts a crash before the judge, or in its place the hang for which the nodes were examined.
-func (c *court) accuse(f blame.Failure, charged bool) {
+// It reports whether the exam has shown that this was no long step.
+func (c *court) accuse(f blame.Failure, charged bool) (stuck bool) {
 	if c.exam.hang != "" {
 		f = blame.Hang(c.layout.slots, c.exams())
 		f.General = f.General || facts.StoreIsDown(c.seen.Status)
@@ -138,6 +140,7 @@ func (c *court) accuse(f blame.Failure, charged bool) {
 	f.Charged, c.crashed = charged, true
 	c.Failed(c.seen.Now, f, func(nodes []string) bool { return !c.hidden && c.canReplace(nodes) })
 	c.announce()
+	return f.Fault == pb.Blame_HANG && len(f.Suspects) > 0 && !f.Doubtful
 }
 
 // followPace tells the judge of the running launch's saves and exams.
@@ -184,6 +187,15 @@ func (c *court) launch(p *Plan) {
 	p.Suspicious, c.exam = c.crashed && c.mayEvict(), exam{serial: c.exam.serial}
 	c.hidden = c.layout.watched && p.Renew && !p.LastTry
 	c.Launched(c.layout.slots)
+}
+
+// hang describes the job's hang, if it has one. That stands while the nodes are examined.
+func (c *court) hang(p *pulse, run *pb.RunStatus) string {
+	if c.exam.hang != "" {
+		return c.exam.hang
+	}
+	p.unhung = p.longest
+	return p.hang(c.seen.Now, run)
 }
 
 // examinesHang reports whether a hung job has to stay until the agents have had a look at its ranks.

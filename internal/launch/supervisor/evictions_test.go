@@ -26,6 +26,7 @@ type illness struct {
 	hangs   func(w *ward, slot int) bool    // likewise, in uninterruptible sleep
 	slow    func(w *ward, slot int) float64 // by this factor, which an exam shows
 	work    func(w *ward, slot int) float64 // and by this one, which it does not
+	stopped bool                            // the ranks that hang are stopped
 	stalled func(w *ward) bool              // the shared file system is, and the agents find that
 }
 
@@ -143,6 +144,7 @@ func (w *ward) answerExam() {
 		}
 		if n.Exam.FilesStalled = w.stalled != nil && w.stalled(w); w.hung && w.hangs(w, slot) {
 			n.Exam.Stuck, n.Exam.Idle = 1, 1
+			n.Exam.Stopped = map[bool]uint32{true: 1}[w.stopped]
 		}
 	}
 }
@@ -404,4 +406,24 @@ func TestANodeIsNotClearedSinceItsOnlySpareGoesBadToo(t *testing.T) {
 		require.True(t, w.result.Requeue)
 		require.ElementsMatch(t, []string{"n1", spare}, w.evicted())
 	}
+}
+
+func TestAHangThatAnExamExplainsDoesNotLengthenTheWaitForTheNext(t *testing.T) {
+	for _, stopped := range []bool{true, false} {
+		w := newWard(0, 1, nil).run(illness{stopped: stopped, hangs: on("n1", time.Hour)}, 2*time.Hour)
+		require.Equal(t, []string{"n1"}, w.evicted())
+		require.Equal(t, stopped, w.s.pulse.longest < 10*time.Minute)
+	}
+}
+
+func TestAJobDoesNotShrinkToAvoidADoubtfulNode(t *testing.T) {
+	w := newWard(0, 1, nil)
+	full := len(w.slots)
+	w.s.sizer.declared = []int{full, full - 1}
+	require.NoError(t, w.s.sizer.begin())
+	w.run(illness{hangs: on("n1", time.Hour)}, 3*time.Hour)
+	require.Equal(t, []string{"n1"}, w.evicted())
+	w.state.Nodes[2].Up, w.state.Nodes[2].DownForMs = false, time.Hour.Milliseconds()
+	w.run(illness{}, 4*time.Hour)
+	require.Len(t, w.slots, full)
 }

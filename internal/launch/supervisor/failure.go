@@ -146,8 +146,8 @@ func (s *supervisor) fail(cause string, crash bool) {
 			s.crashes++
 		}
 	}
-	if crash {
-		s.court.accuse(s.evidence().crash(s.failed), !progress)
+	if crash && s.court.accuse(s.evidence().crash(s.failed), !progress) {
+		s.pulse.longest = s.pulse.unhung
 	}
 	// Ranks that are divided anew cannot be followed, so a job shrinks only for a node that it cannot get past.
 	if crash && !progress && s.court.Stranded() != "" && s.sizer.couldDoWithout(s.Status) {

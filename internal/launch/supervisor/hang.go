@@ -24,6 +24,7 @@ type pulse struct {
 	toTheEnd  bool // silence counts also once every rank has left
 
 	longest   time.Duration // silence that the job ended by itself, or was killed for
+	unhung    time.Duration // what that was before the last hang
 	opening   time.Duration // the longest from a launch until the leader showed its run
 	inherited time.Duration // an earlier allocation's rhythm
 	saves     int

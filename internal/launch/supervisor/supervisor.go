@@ -259,7 +259,7 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if s.relaunch != "" {
 		s.out.Kill = true
 		s.seekBlame(Exit{Failure: s.relaunch, Code: -1})
-	} else if hang := cmp.Or(s.court.exam.hang, s.pulse.hang(s.Now, run)); hang != "" && s.pulse.left && s.pulse.toTheEnd && !run.GetFailed() {
+	} else if hang := s.court.hang(&s.pulse, run); hang != "" && s.pulse.left && s.pulse.toTheEnd && !run.GetFailed() {
 		s.out.Kill = true // a relaunch would write its last output twice
 		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("every rank has closed Kedge, but %s was ended, as it had not exited %v later (--hang-after); look at the job's output", s.Program, s.HangAfter)})
 	} else if hang != "" {
