@@ -197,9 +197,11 @@ func (c *chain) takeBack(ctx context.Context) {
 func (c *chain) heedSignals(ctx context.Context) {
 	for heeded := 0; rpc.Sleep(c.acting, waits.LookEvery); {
 		signals := c.runner.signalsSoFar()
-		if slices.ContainsFunc(signals[heeded:], isRequest) && slurm.IsEndedByPerson(c.acting, patience(&c.runner.Config, nil)) {
-			c.close(ctx, c.own.Allocation+wasCancelled)
-			return
+		if slices.ContainsFunc(signals[heeded:], isRequest) {
+			if at, asked := slurm.EndedByPerson(c.acting, patience(&c.runner.Config, nil), *c.runner.signalled.Load()); asked {
+				c.close(ctx, c.own.Allocation+wasCancelled, at)
+				return
+			}
 		}
 		heeded = len(signals)
 	}
@@ -208,9 +210,9 @@ func (c *chain) heedSignals(ctx context.Context) {
 func isRequest(s os.Signal) bool { return s != syscall.SIGUSR1 }
 
 // close ends the chain, and takes its jobs out of the queue. It does not wait for the other errands.
-func (c *chain) close(ctx context.Context, why string) {
+func (c *chain) close(ctx context.Context, why string, at time.Time) {
 	c.enough()
-	s := c.note(ctx, func(s *turns.State) { s.End(why, time.Now()) })
+	s := c.note(ctx, func(s *turns.State) { s.End(why, at) })
 	if s.Phase != turns.Over || s.Holder.Allocation != c.own.Allocation {
 		return
 	}
@@ -223,6 +225,15 @@ func (c *chain) close(ctx context.Context, why string) {
 	}
 }
 
+// closeForHalt dates the end by the command, since the user may submit the next chain's job while this one still stops.
+func (c *chain) closeForHalt(ctx context.Context) {
+	at := time.Now()
+	if unixMs := c.runner.halt.Load(); unixMs != 0 {
+		at = time.UnixMilli(unixMs)
+	}
+	c.close(ctx, "the job was halted in "+c.own.Allocation, at)
+}
+
 // stopping is for when the model has ended, and its last drain begins.
 func (c *chain) stopping(ctx context.Context, result Result) {
 	if c == nil || result.Elsewhere || result.Ousted {
@@ -230,7 +241,7 @@ func (c *chain) stopping(ctx context.Context, result Result) {
 	}
 	c.later(func() {
 		if result.Halted {
-			c.close(ctx, "the job was halted in "+c.own.Allocation)
+			c.closeForHalt(ctx)
 		} else if result.Outcome == Stopped && result.Requeue {
 			c.note(ctx, func(s *turns.State) {
 				if s.Phase != turns.Over {
@@ -250,7 +261,10 @@ func (c *chain) end(ctx context.Context, result Result, err error) {
 	c.wait()
 	r := c.runner
 	failed := err != nil && r.launched && result.Outcome != Stopped
-	asked := !result.Requeue && slices.ContainsFunc(r.signalsSoFar(), isRequest) && slurm.IsEndedByPerson(ctx, patience(&r.Config, r.emit))
+	at, asked := time.Now(), false
+	if !result.Requeue && slices.ContainsFunc(r.signalsSoFar(), isRequest) {
+		at, asked = slurm.EndedByPerson(ctx, patience(&r.Config, r.emit), *r.signalled.Load())
+	}
 	switch {
 	case result.Heir != "":
 		c.note(ctx, func(s *turns.State) {
@@ -260,13 +274,13 @@ func (c *chain) end(ctx context.Context, result Result, err error) {
 		})
 	case result.Elsewhere || result.Ousted:
 	case result.Halted:
-		c.close(ctx, "the job was halted in "+c.own.Allocation)
+		c.closeForHalt(ctx)
 	case asked:
-		c.close(ctx, c.own.Allocation+wasCancelled)
+		c.close(ctx, c.own.Allocation+wasCancelled, at)
 	case err == nil && result.Outcome == Finished:
-		c.close(ctx, "the job has finished in "+c.own.Allocation)
+		c.close(ctx, "the job has finished in "+c.own.Allocation, time.Now())
 	case err == nil && result.Outcome == GaveUp, failed && len(r.signalsSoFar()) == 0:
-		c.close(ctx, "the job has given up in "+c.own.Allocation)
+		c.close(ctx, "the job has given up in "+c.own.Allocation, time.Now())
 	default: // the next may have better nodes, or more time
 		s := c.note(ctx, func(s *turns.State) {
 			if s.Phase != turns.Over {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
@@ -48,7 +49,7 @@ func (r *runner) requeue(ctx context.Context, reason string) error {
 	}
 	if errors.Is(err, slurm.ErrCancelled) {
 		if r.emit(Event{Kind: "requeue", Text: err.Error()}); r.chain != nil {
-			r.chain.close(ctx, r.chain.own.Allocation+wasCancelled)
+			r.chain.close(ctx, r.chain.own.Allocation+wasCancelled, time.Now())
 		}
 		return nil
 	}

@@ -60,6 +60,8 @@ type runner struct {
 
 	mu      sync.Mutex
 	signals []os.Signal
+
+	signalled atomic.Pointer[time.Time] // when the last came
 }
 
 func (r *runner) run(ctx context.Context) (Result, error) {
@@ -408,6 +410,7 @@ func (r *runner) countSignals(ctx context.Context) {
 			} else if n == 3 {
 				r.abort(fmt.Errorf("ended by a third signal (%v); the newest checkpoint may not be durable", s))
 			}
+			r.signalled.Store(new(time.Now()))
 			r.mu.Lock()
 			r.signals = append(r.signals, s)
 			r.mu.Unlock()

@@ -32,7 +32,7 @@ func runInTurn(ctx context.Context, r *runner) (result Result, err error) {
 	c := &chain{Chain: link, runner: r, own: link.Newcomer()}
 	c.acting, c.enough = context.WithCancel(ctx)
 	defer c.enough()
-	c.own.Eager, r.chain = r.TakeOver && link.IsFirst(), c
+	c.own.Eager, r.chain = r.TakeOver && c.own.ByUser, c
 	if len(link.Undone) > 0 {
 		c.say("the script has added the same words to " + strings.Join(link.Undone, ", ") + " again, so the job gets the values that it had in the last allocation")
 	}

@@ -9,3 +9,5 @@ Scripts: `late-successor-cancelled.sh` and `successors-start-together.sh`, in `t
 **Cost.** The successor of a job that was killed outright now resumes it, where it used to leave. `chain-leaves-no-orphan.sh` asked for that, and for the cancel of a late one, so it now asks for the new rules.
 
 **A slip in the first version,** found by reading. If the controller did not answer at a SIGTERM, the holder took that for a cancel, even after a requeue. It now asks again, and records nothing without an answer. The script is `requeue-taken-for-cancel.sh`.
+
+**Another,** which a model found by testing it. The chain's end was dated when the model had exited, so a job that the user submitted straight after `kedge halt` was dismissed. It is now dated by the halt or the cancel itself, and a newer job stays even if it has started meanwhile. The script is `job-submitted-after-halt-dismissed.sh`.

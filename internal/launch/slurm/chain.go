@@ -82,8 +82,8 @@ func sameWords(before, now link) bool {
 	return slices.EqualFunc(before.Words, now.Words, func(a, b string) bool { return plain.Replace(a) == plain.Replace(b) })
 }
 
-// IsFirst reports whether the user has submitted this job, and it runs for the first time.
-func (c *Chain) IsFirst() bool {
+// isFirst reports whether the user has submitted this job, and it runs for the first time.
+func (c *Chain) isFirst() bool {
 	return c.inherited.Follows == "" && envInt("SLURM_RESTART_COUNT") == 0
 }
 

@@ -20,7 +20,7 @@ func (c *Chain) Newcomer() turns.Newcomer {
 	if job.endsAt > 0 {
 		own.End = time.Unix(job.endsAt, 0)
 	}
-	return turns.Newcomer{Member: own, Submitted: time.Unix(job.submittedAt+1, 0), // Slurm drops the fractions
+	return turns.Newcomer{Member: own, ByUser: c.isFirst(), Submitted: time.Unix(job.submittedAt+1, 0), // Slurm drops the fractions
 		Shares: func(m turns.Member) bool {
 			theirs, _ := topology.Expand(m.Nodes) // the hand-over itself refuses a shared node too
 			return len(without(theirs, job.hosts)) < len(theirs)
@@ -49,14 +49,15 @@ func EndOf(ctx context.Context, p Patience, allocation string) (turns.Fate, time
 			}
 		}
 	}
-	return job.fate(restarts), time.Unix(job.endsAt+1, 0), ctx.Err() // Slurm drops the fractions
+	if !job.listed {
+		return turns.Forgotten, time.Time{}, ctx.Err()
+	}
+	return job.fate(restarts), time.Unix(job.endsAt, 0), ctx.Err()
 }
 
 // fate is that of the job's allocation with so many restarts before it.
 func (s standing) fate(restarts int) turns.Fate {
 	switch {
-	case !s.listed:
-		return turns.Forgotten
 	case s.state == "COMPLETING":
 		return turns.Alive
 	case s.restarts != restarts:
@@ -69,8 +70,9 @@ func (s standing) fate(restarts int) turns.Fate {
 	return turns.Alive
 }
 
-// IsEndedByPerson reports whether a signal to this job is known to be a person's wish that it end. It is not if Slurm has requeued or preempted it, or its time is up.
-func IsEndedByPerson(ctx context.Context, p Patience) bool {
+// EndedByPerson reports whether a signal that came at some time is known to be a person's wish that this job end, and when that was given.
+// It is not if Slurm has requeued or preempted the job, or its time is up.
+func EndedByPerson(ctx context.Context, p Patience, signalled time.Time) (time.Time, bool) {
 	ctx, cancel := context.WithTimeout(ctx, p.Limit)
 	defer cancel()
 	var job standing
@@ -79,7 +81,10 @@ func IsEndedByPerson(ctx context.Context, p Patience) bool {
 		return err
 	})
 	timedOut, inGrace := job.ending && !job.ended, job.preemptedAt > 0 && !job.ending
-	return err == nil && !job.requeued && !timedOut && !inGrace && !job.preemptedAtOnce()
+	if job.ended && job.endsAt > 0 {
+		signalled = time.Unix(job.endsAt, 0)
+	}
+	return signalled, err == nil && !job.requeued && !timedOut && !inGrace && !job.preemptedAtOnce()
 }
 
 // Waiting returns those of some jobs that are in the queue, or are on their way in or out of it.

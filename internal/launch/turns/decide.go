@@ -32,6 +32,7 @@ const (
 type Newcomer struct {
 	Member
 	Submitted time.Time         // at the latest
+	ByUser    bool              // and not by the chain, or a requeue
 	Eager     bool              // the user has told it to take over now
 	Spurned   bool              // it has tried to take over already
 	Shares    func(Member) bool // it has one of that one's nodes
@@ -79,7 +80,7 @@ func Decide(s *State, n Newcomer, fate func(allocation string) (Fate, time.Time)
 		return Verdict{Verb: Leave, Why: s.Ending.Why, Ended: s.Phase == Over && !wasOver, InDoubt: inDoubt}
 	}
 	back := func(why string) Verdict {
-		s.Queue(n.Job)
+		s.join(n)
 		return Verdict{Verb: GoBack, Why: why}
 	}
 	switch outlasts := n.End.IsZero() || !s.Holder.End.IsZero() && n.End.After(s.Holder.End); {
@@ -98,7 +99,7 @@ func Decide(s *State, n Newcomer, fate func(allocation string) (Fate, time.Time)
 		return back(s.Holder.Allocation + " has the job, and lasts as long as this allocation")
 	}
 	s.Heir = n.Allocation
-	s.Queue(n.Job) // until it has the job
+	s.join(n) // until it has the job
 	return Verdict{Verb: TakeOver, Why: s.Holder.Allocation}
 }
 
@@ -108,5 +109,6 @@ func (e *Ending) dismisses(n Newcomer) bool {
 	if e == nil {
 		return false
 	}
-	return slices.Contains(e.Dismissed, n.Job) || !n.Submitted.After(e.At) && n.Repeats(e.Of)
+	older := !n.Submitted.After(e.At) && n.Repeats(e.Of)
+	return older || slices.Contains(e.Dismissed, n.Job)
 }

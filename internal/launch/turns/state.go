@@ -28,7 +28,9 @@ type State struct {
 	Holder Member   `json:"holder"`
 	Heir   string   `json:"heir,omitempty"`   // the allocation that has answered the call
 	Queued []string `json:"queued,omitempty"` // the jobs that are known to wait
-	Ending *Ending  `json:"ending,omitempty"` // the last; it stands when a new chain begins
+	// Joined has when those of them were submitted that the user has, and that have started too early.
+	Joined map[string]time.Time `json:"joined,omitempty"`
+	Ending *Ending              `json:"ending,omitempty"` // the last; it stands when a new chain begins
 }
 
 // Member is an allocation.
@@ -55,10 +57,17 @@ func (s *State) Take(m Member) {
 	s.Unqueue(m.Job)
 }
 
-// End ends the chain, unless it has ended already.
+// End ends the chain as of some time, unless it has ended already. A job that was submitted since then stays, to begin the next.
 func (s *State) End(why string, at time.Time) {
-	if s.Phase != Over {
-		s.Phase, s.Queued, s.Ending = Over, nil, &Ending{Why: why, At: at, Of: s.Holder, Dismissed: s.Queued}
+	if s.Phase == Over {
+		return
+	}
+	s.Phase, s.Ending = Over, &Ending{Why: why, At: at, Of: s.Holder}
+	for _, job := range slices.Clone(s.Queued) {
+		if submitted, known := s.Joined[job]; !known || !submitted.After(at) || at.IsZero() {
+			s.Ending.Dismissed = append(s.Ending.Dismissed, job)
+			s.Unqueue(job)
+		}
 	}
 }
 
@@ -73,7 +82,19 @@ func (s *State) Queue(job string) {
 	}
 }
 
+// join is Queue for a job that has started.
+func (s *State) join(n Newcomer) {
+	if n.ByUser && !slices.Contains(s.Queued, n.Job) {
+		if s.Joined == nil {
+			s.Joined = map[string]time.Time{}
+		}
+		s.Joined[n.Job] = n.Submitted
+	}
+	s.Queue(n.Job)
+}
+
 // Unqueue undoes Queue.
 func (s *State) Unqueue(job string) {
 	s.Queued = slices.DeleteFunc(s.Queued, func(id string) bool { return id == job })
+	delete(s.Joined, job)
 }

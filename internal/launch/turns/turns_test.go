@@ -46,7 +46,12 @@ func TestWhatAnAllocationDoesAsItStarts(t *testing.T) {
 		"queued by hand":           {Running, Alive, func(s *State, n *Newcomer) { s.Queued = nil; over(s, n) }, Leave},
 		"submitted after the end":  {Running, Alive, func(s *State, n *Newcomer) { s.Queued = nil; over(s, n); n.Submitted = at(6) }, Resume},
 		"queued with other work":   {Running, Alive, func(s *State, n *Newcomer) { s.Queued = nil; over(s, n); n.Repeats = n.Shares }, Resume},
-		"of an earlier chain":      {Running, Lost, func(s *State, n *Newcomer) { over(s, n); s.Take(newcomer("c").Member) }, Leave},
+		"submitted as it stopped": {Running, Alive, func(s *State, n *Newcomer) {
+			s.Queued, n.Submitted, n.ByUser = nil, at(6), true
+			s.join(*n)
+			over(s, n)
+		}, Resume},
+		"of an earlier chain": {Running, Lost, func(s *State, n *Newcomer) { over(s, n); s.Take(newcomer("c").Member) }, Leave},
 	} {
 		s, n := &State{Phase: c.phase, Holder: Member{Allocation: "a.0", Job: "a", End: at(12)}, Queued: []string{"b"}}, newcomer("b")
 		if c.change != nil {
