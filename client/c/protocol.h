@@ -111,6 +111,7 @@ struct status_page {
   _Atomic(uint64_t) store;                  /* a hash of the store's identity, once the run has a number */
   _Atomic(uint64_t) advised;                /* kedge_advise sets it as a sign of life, and the agent clears it */
   _Atomic(uint32_t) borrowing;              /* a futex: the low bits of a call's seq while the agent wants that rank's core, or 0 */
+  _Atomic(uint32_t) pulling;                /* the same, while the agent is reading the chunks that the rank has yet to copy */
 };
 
 /* Only the rank changes the phase, and it never writes to the buffer once the

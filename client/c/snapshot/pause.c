@@ -111,7 +111,7 @@ void kdg_open_snapshot(kedge_t *k, const struct attempt *a) {
 }
 
 /* Copies or guards what is left of the snapshot. */
-int kdg_arm(kedge_t *k, const struct attempt *a) {
+int kdg_arm(kedge_t *k, const struct attempt *a, struct status_page *page) {
   struct snapshot *s = &k->copier->snapshot;
   if (s->mode == COW && !a->by_value && !kdg_guard(k)) {
     s->mode = k->copier->mode = COPY;
@@ -120,8 +120,9 @@ int kdg_arm(kedge_t *k, const struct attempt *a) {
   if (s->view.table) s->view.table->phase = ARMED;
   /* The agent can help with a copy, or keep out of its way. */
   if (s->mode == COPY) kdg_send_notice(k);
+  int64_t lent = s->view.table && s->mode == COPY ? kdg_copy_until_pulled(k, page) : 0;
   if (s->view.table && s->mode == COPY) kdg_secure(k, 0, s->view.table->bytes, (struct range){0, UINT64_MAX});
-  if (s->view.table) s->view.table->pause_ns = kdg_now() - a->started;
+  if (s->view.table) s->view.table->pause_ns = kdg_now() - a->started - lent; /* which the agent counts as slowdown */
   if (s->view.table && (s->mode == COPY || !s->view.table->spans)) kdg_finish(k);
   const char *why = kdg_take_void(k);
   return why ? kdg_fail(k, KEDGE_SKIPPED, "%s", why) : KEDGE_OK;

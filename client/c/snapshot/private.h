@@ -40,7 +40,7 @@ struct copier {
   enum mode mode;
   char mode_reason[REASON_BYTES];
   int64_t pause;
-  int64_t patience_left; /* that of the last snapshot to end */
+  int64_t loan_left; /* in the call that is under way, or the last */
   _Atomic int64_t stall;
   int64_t paging; /* all the time that snapshots have spent on mapping pages after their calls; under the lock */
   _Atomic(const char *) voided; /* why the latest snapshot was, after its call */
@@ -119,6 +119,9 @@ bool kdg_copy_if_free(kedge_t *k, uint32_t chunk, struct range trusted);
 void kdg_secure(kedge_t *k, uint64_t offset, uint64_t bytes, struct range trusted);
 void kdg_read_ahead(kedge_t *k, uint64_t offset, uint64_t end, struct range trusted);
 bool kdg_is_secure(const struct snapshot *s, uint64_t offset, uint64_t bytes);
+
+/* lend.c */
+int64_t kdg_copy_until_pulled(kedge_t *k, struct status_page *page);
 
 /* finish.c */
 void kdg_finish_step(kedge_t *k);

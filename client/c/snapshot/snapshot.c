@@ -40,7 +40,6 @@ void kdg_end_snapshot(kedge_t *k, enum phase phase) {
     kdg_free_table(&s->view);
   }
   kdg_send_notice(k);
-  k->copier->patience_left = s->patience;
   *s = (struct snapshot){0};
   k->copier->ended = true;
   k->copier->prepare_at = kdg_now();

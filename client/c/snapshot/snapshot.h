@@ -138,7 +138,7 @@ bool kdg_take_ticket(kedge_t *k, struct status_page *page, const struct notice *
 bool kdg_accept_buffer(kedge_t *k, const struct message *reply, int fd);
 int kdg_map_pages(kedge_t *k, struct attempt *a);
 void kdg_open_snapshot(kedge_t *k, const struct attempt *a);
-int kdg_arm(kedge_t *k, const struct attempt *a);
+int kdg_arm(kedge_t *k, const struct attempt *a, struct status_page *page);
 
 bool kdg_has_side(const kedge_t *k);
 int kdg_send_notice(kedge_t *k);

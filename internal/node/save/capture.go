@@ -40,18 +40,18 @@ func (c *capture) Ready(chunk int) {
 	c.draft.saver.Sched.Start(c.numaNode, length, func() {
 		defer pin.Release()
 		if !c.draft.own.GivenUp() {
-			c.take(uint32(chunk))
+			c.take(uint32(chunk), nil)
 		} else {
 			c.draft.loans.settle(c)
 		}
 	})
 }
 
-// take hashes, counts, compresses and checks a chunk, in one pass.
-func (c *capture) take(chunk uint32) {
+// take hashes, counts, compresses and checks a chunk, in one pass. The chunk is at the start of scratch, or if that is nil, in its place.
+func (c *capture) take(chunk uint32, scratch []byte) {
 	d := c.draft
 	data := bundle.Slice(c.buffer.Bytes()[:c.shard.Bytes], chunk)
-	sealed := d.saver.pack(data, func(offset int, piece []byte) { c.floats.Count(int64(chunk)*bundle.ChunkBytes+int64(offset), piece) })
+	sealed := d.saver.pack(data, scratch, func(offset int, piece []byte) { c.floats.Count(int64(chunk)*bundle.ChunkBytes+int64(offset), piece) })
 	c.shard.Hashes[chunk], c.chunks[chunk] = sealed.Hash(), sealed
 	out := transfer.Outgoing{Ref: bundle.Ref{Rank: c.shard.Rank, Chunk: chunk}, ShardBytes: c.shard.Bytes, Sealed: sealed}
 	d.mu.Lock()
@@ -68,18 +68,22 @@ func (c *capture) take(chunk uint32) {
 }
 
 // pack is the one place where an agent compresses. The result takes the place of the raw chunk, which nobody else has seen yet.
-func (saver *Saver) pack(place []byte, see func(offset int, piece []byte)) bundle.Sealed {
-	room, release, err := saver.held.Pool.Rooms.Take()
-	if err != nil { // with no room, the chunk stays raw
+func (saver *Saver) pack(place, scratch []byte, see func(offset int, piece []byte)) bundle.Sealed {
+	raw, room := place, place
+	if scratch != nil {
+		raw = scratch[:len(place)]
+	} else if taken, release, err := saver.held.Pool.Rooms.Take(); err == nil {
+		defer release()
+		room = taken
+	} else { // with no room, the chunk stays raw
 		see(0, place)
 		return bundle.Seal(place)
 	}
-	defer release()
-	chunk, fault := bundle.Pack(place, room, see)
+	chunk, fault := bundle.Pack(raw, room, see)
 	if fault != nil {
 		saver.Log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", fault)
 	}
-	if len(chunk.Bytes()) < len(place) {
+	if &chunk.Bytes()[0] != &place[0] {
 		return chunk.CopyTo(place)
 	}
 	return chunk

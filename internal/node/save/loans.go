@@ -1,6 +1,11 @@
 package save
 
-import "sync"
+import (
+	"sync"
+
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/snapshot"
+)
 
 // leastLoanBytes take about a millisecond to compress, which is less than any turn that the kernel gives.
 const leastLoanBytes = 1 << 20
@@ -30,6 +35,24 @@ func (c *capture) Borrow(giveBack func()) {
 
 // Copied implements snapshot.Borrower.
 func (c *capture) Copied() { c.resumed() }
+
+// Pull implements snapshot.Borrower. The next fetch is queued before this chunk is compressed, so that a large shard can have many cores.
+func (c *capture) Pull(fetch snapshot.Fetch) {
+	pin := c.buffer.Retain()
+	c.draft.saver.Sched.Start(c.numaNode, bundle.ChunkBytes, func() {
+		defer pin.Release()
+		scratch, release, err := c.draft.saver.held.Pool.Rooms.Take()
+		if err != nil {
+			fetch(nil)
+			return
+		}
+		defer release()
+		if chunk, ok := fetch(scratch); ok {
+			c.Pull(fetch)
+			c.take(uint32(chunk), scratch)
+		}
+	})
+}
 
 // settle takes in that there is no more work on c. It may be called again.
 func (l *loans) settle(c *capture) {

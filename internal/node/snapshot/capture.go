@@ -33,6 +33,7 @@ type capture struct {
 	decided  chan struct{}
 	borrower Borrower // nil unless the rank has been asked to lend its core
 
+	pull     *pull // nil unless it has begun
 	buffer   []byte
 	missing  []atomic.Int32 // for each chunk: how many of its memory and its files are yet to come
 	unready  atomic.Int64   // chunks
@@ -75,6 +76,7 @@ func (c *capture) fill(connected context.Context) *Skipped {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer fail(nil)
+	defer c.endPull()
 	startFiles := sync.OnceFunc(func() {
 		for range c.workersFor(len(c.states) - c.firstFileChunk()) {
 			workers.Go(func() {
@@ -84,7 +86,7 @@ func (c *capture) fill(connected context.Context) *Skipped {
 			})
 		}
 	})
-	startMemory := sync.OnceFunc(func() { workers.Go(func() { c.copyMemory(ctx) }) })
+	helping := false // workers copy to the buffer, and have the side buffers that a pull would need
 
 	free := c.HasFreeCore()
 	gone, poll, advanced := connected.Done(), shortestPoll, time.Now()
@@ -106,6 +108,9 @@ func (c *capture) fill(connected context.Context) *Skipped {
 		if c.borrower == nil && phase != phaseComplete && len(pending) == len(c.states) {
 			c.borrow() // the ranks may have been looked at since the call began
 		}
+		if !helping && c.mayPull(phase) && slices.ContainsFunc(uncopied, c.isUncopied) {
+			c.startPull()
+		}
 		lent := c.borrower != nil && phase != phasePending && !slices.ContainsFunc(uncopied, c.isUncopied)
 		if lent {
 			c.borrower.Copied()
@@ -118,8 +123,10 @@ func (c *capture) fill(connected context.Context) *Skipped {
 		if left := slices.DeleteFunc(uncopied, c.isCopied); len(left) < len(uncopied) {
 			uncopied, poll, advanced = left, shortestPoll, time.Now()
 		}
-		if phase == phaseArmed && (free || len(uncopied) == 0 || time.Since(advanced) > headStart) {
-			startMemory()
+		welcome := free || len(uncopied) == 0 || time.Since(advanced) > headStart
+		if phase == phaseArmed && welcome && !helping && c.pull == nil {
+			helping = true
+			workers.Go(func() { c.copyMemory(ctx) })
 		}
 		// Hashing and sending would take cores and memory bandwidth from the copy, for which the rank may be waiting.
 		if phase == phaseArmed && len(uncopied) > 0 {
@@ -201,7 +208,9 @@ func (c *capture) arrived(chunk int) {
 	if c.missing[chunk].Add(-1) > 0 {
 		return
 	}
-	c.Ready(chunk)
+	if !c.pull.took(chunk) {
+		c.Ready(chunk)
+	}
 	if c.unready.Add(-1) == 0 {
 		offer(c.progress, struct{}{})
 	}

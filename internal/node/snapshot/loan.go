@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"math"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,8 +14,10 @@ type Borrower interface {
 	WantsCore() bool
 	// Borrow calls giveBack once the rank may go on. That does not block.
 	Borrow(giveBack func())
-	// Copied says that the rank has made its copy. Complete may come much later, once its outputs are synced.
+	// Copied says that the rank copies no more for now. Complete may come much later, once its outputs are synced.
 	Copied()
+	// Pull calls fetch again and again, one call at a time, until it reports false. It does not block.
+	Pull(fetch Fetch)
 }
 
 // borrow asks the rank to wait at the end of its call, unless that would gain nothing. The rank decides for how long at most.
@@ -24,25 +27,31 @@ func (c *capture) borrow() {
 		return
 	}
 	page, call := c.session.page, uint32(c.seq)
-	page.borrow(call)
-	borrower.Borrow(func() { page.giveBack(call) })
+	page.ask(borrowing, call)
+	borrower.Borrow(func() { page.release(borrowing, call) })
 	c.borrower = borrower
 }
 
-func (p *statusPage) borrow(call uint32) {
+// wish is a word of the status page, on which the rank sleeps for as long as that names its call.
+type wish func(*statusLayout) *atomic.Uint32
+
+func borrowing(s *statusLayout) *atomic.Uint32 { return &s.Borrowing }
+func pulling(s *statusLayout) *atomic.Uint32   { return &s.Pulling }
+
+func (p *statusPage) ask(word wish, call uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.shared != nil {
-		p.shared.Borrowing.Store(call)
+		word(p.shared).Store(call)
 	}
 }
 
-// giveBack leaves a later call's loan alone.
-func (p *statusPage) giveBack(call uint32) {
+// release leaves a later call alone.
+func (p *statusPage) release(word wish, call uint32) {
 	const futexWake = 1
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.shared != nil && p.shared.Borrowing.CompareAndSwap(call, 0) {
-		_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&p.shared.Borrowing)), futexWake, math.MaxInt32) // or the rank's time runs out
+	if p.shared != nil && word(p.shared).CompareAndSwap(call, 0) {
+		_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word(p.shared))), futexWake, math.MaxInt32) // or the rank's time runs out
 	}
 }

@@ -10,16 +10,18 @@ import (
 	"halyard.example/kedge/client"
 )
 
-// borrowing is a capture that wants its rank's core, and does with it what the test says.
-type borrowing struct {
+// borrower is a capture that wants its rank's core, and does with it what the test says.
+type borrower struct {
 	*fakeCapture
 	use      func(giveBack func())
 	giveBack func()
 }
 
-func (*borrowing) WantsCore() bool          { return true }
-func (b *borrowing) Borrow(giveBack func()) { b.giveBack = giveBack }
-func (b *borrowing) Copied()                { b.use(b.giveBack) }
+func (*borrower) WantsCore() bool          { return true }
+func (b *borrower) Borrow(giveBack func()) { b.giveBack = giveBack }
+func (b *borrower) Copied()                { b.use(b.giveBack) }
+
+func (*borrower) Pull(fetch Fetch) { fetch(nil) }
 
 // lend returns the pause of a call whose core is borrowed. The call is required, so the agent asks before the rank has its buffer.
 func lend(t *testing.T, use func(giveBack func())) time.Duration {
@@ -27,7 +29,7 @@ func lend(t *testing.T, use func(giveBack func())) time.Duration {
 	c := open(t, h, client.Options{Snapshot: "copy"})
 	state := random(16 * ChunkBytes)
 	require.NoError(t, c.Protect("state", state))
-	h.locked(func() { h.wrap = func(c *fakeCapture) Capture { return &borrowing{fakeCapture: c, use: use} } })
+	h.locked(func() { h.wrap = func(c *fakeCapture) Capture { return &borrower{fakeCapture: c, use: use} } })
 	want := bytes.Clone(state)
 	require.NoError(t, c.Checkpoint(1, client.Required))
 	scramble(state)
@@ -47,9 +49,9 @@ func TestACoreThatIsGivenBackEndsTheWait(t *testing.T) {
 func TestALateReturnLeavesTheNextLoanAlone(t *testing.T) {
 	page, err := newStatusPage(nil)
 	require.NoError(t, err)
-	page.borrow(2)
-	page.giveBack(1)
+	page.ask(borrowing, 2)
+	page.release(borrowing, 1)
 	require.EqualValues(t, 2, page.shared.Borrowing.Load())
 	page.close()
-	page.giveBack(2)
+	page.release(borrowing, 2)
 }

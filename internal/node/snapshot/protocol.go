@@ -36,7 +36,7 @@ type (
 		Store       atomic.Uint64
 		Advised     atomic.Uint64
 		Borrowing   atomic.Uint32
-		Pad_cgo_0   [4]byte
+		Pulling     atomic.Uint32
 	}
 	header struct {
 		Phase      atomic.Uint32

@@ -69,6 +69,12 @@ func (c *capture) copyChunk(chunk int, worker uint32) bool {
 	if err != nil {
 		next = chunkFree
 	}
+	c.leaveChunk(chunk, worker, next)
+	return err == nil
+}
+
+// leaveChunk ends a worker's claim.
+func (c *capture) leaveChunk(chunk int, worker, next uint32) {
 	if !c.states[chunk].CompareAndSwap(chunkAgent+worker, next) {
 		// The rank did not wait, so what was just read may be newer than the call.
 		side := c.sideBuffers[worker*ChunkBytes:]
@@ -78,7 +84,6 @@ func (c *capture) copyChunk(chunk int, worker uint32) bool {
 		})
 		c.states[chunk].Store(chunkDone)
 	}
-	return err == nil
 }
 
 func readProcess(pid int, to []byte, from uintptr) error {
