@@ -15,7 +15,7 @@ import (
 func thirdScenarios() []scenario {
 	third := func(name string, diskless bool, script func(*runner)) scenario {
 		return scenario{name: name, script: script, diskless: diskless, layout: slices.Repeat([]int{1}, 9), ranks: 9, bytes: 512 << 10, even: true,
-			flags: []string{"--drain-rate", "1500kB/s", "--restore-wait", "2s"}}
+			flags: []string{"--drain-rate", "1200kB/s", "--restore-wait", "2s"}}
 	}
 	return []scenario{
 		third("third-power-cut", false, thirdWithDisks),
@@ -54,8 +54,11 @@ func readOnlyTheLost(r *runner, lost int) {
 		}
 		return err
 	})
+	if r.diskless { // a drain keeps one copy of each bundle, and a hedge may have given a lost node a second
+		lost += 2
+	}
 	all := tiers.GetMemory() + tiers.GetDisk() + tiers.GetPeer() + tiers.GetStore()
-	r.expect(tiers.GetStore()*int64(len(r.nodes)) <= all*int64(lost), "a restore that reads only what was lost", fmt.Sprint(tiers))
+	r.expect(all > 0 && tiers.GetStore()*int64(len(r.nodes)) <= all*int64(lost), "a restore that reads only what was lost", fmt.Sprint(tiers))
 }
 
 // thirdWithDisks falls back with caches that are whole, and then with damaged ones while the nodes come back.
