@@ -39,3 +39,16 @@ The others were weighed by reading.
 - The first script expected a relaunch, and got none. The nodes that came back also had the older checkpoint, so they ended its read at once, and a launch would have cost more than the one second at stake. Kedge was right.
 - The rest of the read was first estimated from where the leader believed the bundles to be. With holders whose files were gone, and a store that was down, that came to nothing, and the job sat out `--restore-wait`. A read that stands still now counts for as long again.
 - The script first took a node and its listed partner for the two holders. In one run of six a hedge had left a third copy of the older checkpoint, so its restore ended before anything came back. The script now asks the leader's plan which two nodes leave a share to the store.
+
+## Measured
+
+This is `test/measure/lost-racks.sh` again, [as for the cache](a-cache-of-the-durable-checkpoint.md#measured). Eight of 24 nodes lose power, and start again once a third of the older checkpoint has been read. The caches were deleted first, so the gain is this change's alone.
+
+| The ranks | Release | From the store, % | Steps redone | To resume, s | Launches after the loss |
+|---|---|---|---|---|---|
+| only restore | 0.6.0 | 100, 100, 100 | 41, 47, 37 | 11.8, 11.4, 11.6 | 1 |
+| | now | 35, 37, 39 | 0, 0, 0 | 5.5, 5.6, 5.6 | 1 |
+| probe first | 0.6.0 | 100, 100, 100 | 35, 37, 43 | 11.8, 11.8, 12.2 | 1 |
+| | now | 39, 37, 36 | 0, 0, 0 | 5.9, 5.3, 5.6 | 2 |
+
+The worst of the further runs took 6.2 s. These ranks have no start-up, so a relaunch is nearly free. With the caches in place and the nodes back at the first read of the store, both releases took the newer checkpoint, since the choice had not yet been made. With a cache and a start-up of minutes, the lost share is likely to be read ahead before the ranks ask, which leaves this change little time. It matters most where there is no cache. That is reasoned, and not measured.

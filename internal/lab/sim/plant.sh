@@ -120,8 +120,7 @@ plant thinned-stays-in-doubt control/coordinator/collect/unknown.go 's/else if h
 plant restore-gets-no-second-copies control/coordinator/collect/gate.go 's/return g.restoreTakes(other) || /return true || /' TestInAnOutageARestoreGetsTheRoomOfSecondCopiesButOfNoLastOne
 plant last-call-taken-for-unmade control/coordinator/collect/unknown.go 's/h.Seq > made/h.Seq >= made/' TestOnlyACallThatSomeNodeNeverMadeIsNotInDoubt
 
-simulation=TestLittleMemoryCostsOnlyTime
-plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.kept.Pins(id))/& || g.co.shed[id] \&\& !g.soon(d)/'
+plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.kept.Pins(id))/& || g.co.shed[id] \&\& !g.soon(d)/' TestNoCopiesGoIfTheStoreCannotBeLookedAt
 
 simulation=TestACheckpointSurvivesARow
 plant rows-ignored control/placement/zones.go 's/zones\[rack.Name\] = domain/_ = domain/'
