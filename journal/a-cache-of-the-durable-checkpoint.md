@@ -27,6 +27,7 @@ On a diskless node the same trick works with idle pages. A dropped copy's segmen
 | Whose bundles? | The node's own, or its partner's too. | Both, and the partner's goes first. They cost nothing more, and the store then gives only the bundles of which both holders are gone. |
 | Who may read it? | Its node, or any. | Any. Ranks that shift at a relaunch, and a job on fewer nodes, would otherwise miss it. Nodes report the IDs, at 8 bytes each. |
 | What goes first when room is short? | The cache, or the files that wait to be written over. | The cache, which becomes such a file. A save then does what it would have done with no cache. |
+| May it mend the store? | | Yes. A model that tested it saw `kedge verify` call a checkpoint lost while two nodes cached it. A cacher now writes the bad file again, and only that write makes the checkpoint whole. |
 | Does it outlast its agent? | | Yes, under its own suffix, or a power cut would end it just when it is wanted. |
 
 ## What went wrong on the way

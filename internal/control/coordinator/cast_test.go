@@ -17,10 +17,11 @@ type cast struct {
 	taskTime time.Duration
 	ordered  map[uint64]time.Time // by task
 	rotten   map[uint64]bool      // bundles whose file in the store is damaged
+	cached   map[uint64]bool      // bundles that a cache has whole
 }
 
 func newCast(t *testing.T) *cast {
-	c := &cast{s: newStory(t), disks: map[string]*pb.Up{}, ordered: map[uint64]time.Time{}, rotten: map[uint64]bool{}}
+	c := &cast{s: newStory(t), disks: map[string]*pb.Up{}, ordered: map[uint64]time.Time{}, rotten: map[uint64]bool{}, cached: map[uint64]bool{}}
 	c.s.between = func() {
 		for _, up := range c.s.ups {
 			if down := c.s.sent[up.Hello.Name]; down != nil {
@@ -77,7 +78,7 @@ func (c *cast) work(up *pb.Up, task *pb.Task) *pb.TaskReport {
 	_, good := c.holders(bundle)
 	switch {
 	case !report.Done:
-	case c.rotten[bundle] && (task.Kind == pb.Task_CHECK_STORE || good == nil):
+	case c.rotten[bundle] && (task.Kind == pb.Task_CHECK_STORE || good == nil && !c.cached[bundle]):
 		report.Error, report.Corrupt = "a chunk does not verify", true
 	case task.Kind == pb.Task_DRAIN:
 		delete(c.rotten, bundle)

@@ -28,6 +28,7 @@ import (
 //	kedge VERB [STEP]          gives a command, waits for it, and prints its error, if any
 //	start-kedge VERB [STEP]    does not wait
 //	rot STEP                   damages a checkpoint's file in the store
+//	cache STEP NODE [rotten]   has a node report that it caches a checkpoint
 //	pass DURATION              lets time go by
 //	await KIND                 lets time go by until there is such an event
 //	for FIRST LAST A; B...     repeats commands, with a count in place of $
@@ -94,6 +95,9 @@ func (r *teller) do(words []string) (printed []string) {
 		r.command(args[0], args[1:])
 	case "rot":
 		r.rotten[r.record(args[0]).Bundles[0].Id] = true
+	case "cache":
+		bundle := r.record(args[0]).Bundles[0].Id
+		r.disks[args[1]].Report.Cached, r.cached[bundle] = []uint64{bundle}, len(args) == 2
 	case "pass":
 		s.pass(r.duration(args[0]))
 	case "await":

@@ -96,3 +96,13 @@ func TestTheCacheHasOnlyWhatTheLeaderNames(t *testing.T) {
 	s.a.until(t, "an empty cache", func(r *pb.Report) bool { return len(r.Cached) == 0 })
 	assert.NoFileExists(t, ofA)
 }
+
+func TestABadFileIsWrittenAgainFromWhatIsGoodInItAndInACache(t *testing.T) {
+	s, _, ofB := newCached(t)
+	s.source.Cachers = peers(s.b)
+	s.flipStore(0)
+	flip(t, ofB, 1)
+	require.Empty(t, s.b.do(t, &pb.Task{Kind: pb.Task_DRAIN, Source: s.source, StoreKey: s.source.StoreKey}).Error)
+	s.source.Cachers = nil
+	assert.EqualValues(t, shardBytes, s.mustRestore(s.start("c")).Store)
+}

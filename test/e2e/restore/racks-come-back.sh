@@ -9,7 +9,7 @@ cat >model.sh <<'M'
 [ $KEDGE_LAUNCH != 1 ] || PROBE= exec $T/rank 18 19 20 touch$D/twenty$KEDGE_RANK await$D/never
 until [ -e $D/go ]; do sleep 0.05; done
 [ $KEDGE_RANK = 0 ] || unset PROBE
-exec $T/rank await$D/never
+exec $T/rank await$D/on +1 await$D/never
 M
 all_saved() { [ "$(find "$D" -maxdepth 1 -name 'twenty?' | wc -l)" = 6 ]; }
 resumed() { sed -n '/launch 2:/,$p' "$D/log" | grep 'restored step'; }
@@ -46,6 +46,8 @@ episode() {
   await has_event fall-back
   cluster thaw $victims
   within 90 all_resumed || wrong "$1: no restore: $(cat "$D/log")"
+  cluster start store; touch "$D/on"
+  within 90 grep -q 'saved step 21' "$D/log" || wrong "$1: it cannot save: $(cat "$D/log")"
   disown $run; kill -9 $run; cluster down
   grep "kedge run" "$D/log"
   [ "$(resumed | grep -c 'step 20')" = 6 ] && ! resumed | grep 'step 10' || wrong "$1: not every rank has step 20"

@@ -8,8 +8,8 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// Caches is which live nodes can still read the bundles that they have dropped. It only tells readers where
-// to look before the store. Nothing that judges whether a checkpoint is whole, safe or dispensable may ask it.
+// Caches is which live nodes can still read the bundles that they have dropped. It tells readers where to look
+// before the store, and who might write a bad file again. Nothing that judges whether a checkpoint is whole, safe or dispensable may ask it.
 type Caches struct {
 	byBundle map[uint64][]*fleet.Node // in the order of their names
 	byNode   map[*fleet.Node][]uint64

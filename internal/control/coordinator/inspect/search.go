@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -30,7 +31,11 @@ func (in *Inspector) Reconsidering(asked time.Time) bool {
 		}
 		newer = append(newer, k)
 	}
-	return in.Searching(newer, asked) && in.term.Since(asked) < in.term.RestoreWait()
+	mends := func(t *tasks.Task) bool {
+		return t.Kind == pb.Task_DRAIN && !t.Ended() && slices.Contains(newer, t.Checkpoint) && catalog.IsBad(t.Checkpoint, t.Position)
+	}
+	busy := in.Searching(newer, asked) || len(newer) > 0 && slices.ContainsFunc(in.tasks.All(), mends)
+	return busy && in.term.Since(asked) < in.term.RestoreWait()
 }
 
 // Searching has each of the checkpoints searched for once since the given time, and reports whether that goes on.

@@ -223,7 +223,7 @@ func (in *Inspector) startCheck(v *Verification, k check) bool {
 			finding.Detail, v.damaged[finding] = report.Error, true
 			if k.node != nil {
 				in.copies.NoteDamage(copies.Place{Bundle: b.Id, Node: finding.Node}, report.Error)
-			} else if in.copies.NoteFlaws(k.checkpoint, []uint32{uint32(k.position)}, false, report.Error); len(in.copies.Holders(b)) == 0 {
+			} else if in.copies.NoteFlaws(k.checkpoint, []uint32{uint32(k.position)}, false, report.Error); len(in.copies.Holders(b))+len(in.copies.Caches.Of(b)) == 0 {
 				in.copies.NoteRotten(k.checkpoint, b.Id, t.Started())
 			}
 		default:

@@ -1,6 +1,7 @@
 package storework
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -145,13 +146,23 @@ func (w *Work) rewrite(k *pb.Checkpoint) {
 		if busy[position] || !w.tasks.SlotFree() || w.copies.IsRotten(k, position) {
 			continue
 		}
-		if n := w.drainer(k, k.Record.Bundles[position], nil); n != nil {
+		if n := cmp.Or(w.drainer(k, k.Record.Bundles[position], nil), cacher(w, k.Record.Bundles[position])); n != nil {
 			w.rewriteBundle(n, k, position)
 		}
 	}
 	if w.tasks.ShareRateCap(); k.InStore() && !w.copies.Whole(k) && w.cat.Recalled && w.fleet.Gathered() {
 		w.inspector.Searching([]*pb.Checkpoint{k}, w.copies.Flawed())
 	}
+}
+
+// cacher returns a node that may be able to write a bundle that none holds, or nil. If it cannot, the bundle is as lost as with no cache.
+func cacher(w *Work, b *pb.Bundle) *fleet.Node {
+	cachers := w.copies.Caches.Of(b)
+	i := slices.IndexFunc(cachers, func(n *fleet.Node) bool { return w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) })
+	if i < 0 || len(w.copies.Holders(b)) > 0 {
+		return nil
+	}
+	return cachers[i]
 }
 
 func (w *Work) rewriteBundle(n *fleet.Node, k *pb.Checkpoint, position int) {
