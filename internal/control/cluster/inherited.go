@@ -9,7 +9,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// inheritance takes in the records that nodes bring from earlier epochs. Every keeper brings the
+// inheritance takes in the records that nodes bring from earlier epochs. Every record holder brings the
 // same ones, so they come one to a message, and equal ones share their memory.
 type inheritance struct {
 	mu    sync.Mutex

@@ -132,7 +132,7 @@ func TestARestoreWaitsForHoldersThatOtherNodesStillHear(t *testing.T) {
 	}
 }
 
-func TestANewEpochWaitsForTheKeepersThatOtherNodesStillHear(t *testing.T) {
+func TestANewEpochWaitsForTheRecordHoldersThatOtherNodesStillHear(t *testing.T) {
 	for _, away := range [][]string{{"c", "d"}, {"d"}} {
 		s, all := newStory(t), []string{"a", "b", "c", "d"}
 		s.claim("first", all...)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestARecordNeedsOneDiskThatAnswers(t *testing.T) {
-	for _, nodes := range []int{2, roles.MaxKeepers + 1} {
+	for _, nodes := range []int{2, roles.MaxRecordHolders + 1} {
 		s := newStory(t)
 		var names []string
 		for i := range nodes {
@@ -27,9 +27,9 @@ func TestARecordNeedsOneDiskThatAnswers(t *testing.T) {
 		k := s.c.cat.Checkpoints[0]
 		require.False(t, k.Saved(), "it would not outlive a power cut")
 
-		// In the larger cluster, the only good disk is not on one of the keepers.
+		// In the larger cluster, the only good disk is not on one of the record holders.
 		good := s.c.fleet.Live()[nodes-1]
-		require.Equal(t, nodes <= roles.MaxKeepers, s.c.roles.IsKeeper(good))
+		require.Equal(t, nodes <= roles.MaxRecordHolders, s.c.roles.HoldsRecords(good))
 		s.ups[good.Session()-1].Unsynced = false
 		s.pass(3 * time.Second)
 		require.True(t, k.Saved())

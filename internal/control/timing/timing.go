@@ -167,7 +167,7 @@ const AliveWaits = 20
 const (
 	// TaskRetry is how long a node is left alone after a task has failed on it: until its next report.
 	TaskRetry = heartbeat
-	// RecordSync is how long a keeper waits for its disk, before it offers a commit record from memory.
+	// RecordSync is how long a record holder waits for its disk, before it offers a commit record from memory.
 	RecordSync = heartbeat
 	// TaskStall is how long a task may make no progress. A busy disk or store can hold a write for many seconds.
 	TaskStall = 30 * time.Second

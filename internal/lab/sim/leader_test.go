@@ -81,7 +81,7 @@ func (w *world) hasQuorum(g *group, n *node) bool {
 func (w *world) lead(g *group, n *node) {
 	w.resign(n)
 	g.term++
-	config := coordinator.Config{Hello: n.hello, Term: g.term, Nonce: w.rand.Uint64()>>1 + 1, Keepers: w.keepers, SpareBundles: w.spareBundles}
+	config := coordinator.Config{Hello: n.hello, Term: g.term, Nonce: w.rand.Uint64()>>1 + 1, RecordHolders: w.recordHolders, SpareBundles: w.spareBundles}
 	g.leader = &leader{node: n, group: g, term: g.term, c: coordinator.New(config, g.cat.Clone(), w.now), heard: map[*node]*pb.Up{}, checked: map[*node]*pb.Up{}, allocations: map[*node]string{}}
 	n.leader = g.leader
 	g.leader.seat(g.voters)

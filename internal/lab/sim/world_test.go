@@ -46,7 +46,7 @@ type world struct {
 	hash uint64 // of the log
 
 	settings              *pb.Settings
-	size, keepers         int
+	size, recordHolders   int
 	idsPerEpoch           uint64 // if set, each epoch runs low after so many
 	spareBundles          int    // for catalog.NewSpare
 	storeSpeed, taskTicks int
@@ -117,7 +117,7 @@ func newWorld(seed uint64, log func(string), changes ...func(*world)) *world {
 		}
 		w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", i), domain: fmt.Sprint("rack", domain), disk: w.newDisk(), diskless: random.IntN(100) < diskless})
 	}
-	w.keepers = 2 + random.IntN(len(w.nodes))
+	w.recordHolders = 2 + random.IntN(len(w.nodes))
 	w.size = 1 + random.IntN(len(w.nodes))
 	w.settings = &pb.Settings{
 		Keep: 1 + random.Uint32N(3), KeepDurable: 1 + random.Uint32N(2), Copies: 2 + random.Uint32N(4)/3, RestoreWaitMs: 8000,

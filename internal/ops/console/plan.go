@@ -46,7 +46,9 @@ func (c *Console) resolve(ctx context.Context, lists []string) ([]string, error)
 	s, err := c.Look(ctx, false)
 	for i, name := range names {
 		named := func(n *pb.NodeStatus) bool { return n.Hello.GetName() == name }
-		inDomain := func(n *pb.NodeStatus) bool { return n.Hello.GetDomain() == strings.ToLower(name) }
+		inDomain := func(n *pb.NodeStatus) bool {
+			return n.Hello.GetDomain() == strings.ToLower(name) || slices.Contains(n.Hello.GetWithin(), strings.ToLower(name))
+		}
 		if !slices.ContainsFunc(s.GetNodes(), named) && slices.ContainsFunc(s.GetNodes(), inDomain) {
 			names[i] = strings.ToLower(name)
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // StepSaves marks commits saved, in order, once their records are kept in two
-// domains, and beside their first bundles. Keepers get a record only after it is confirmed, so an epoch that was
+// domains, and beside their first bundles. Record holders get a record only after it is confirmed, so an epoch that was
 // replaced leaves nothing for a later one to adopt.
 func (at *Attempts) StepSaves() {
 	for _, k := range at.cat.Checkpoints {
@@ -16,7 +16,7 @@ func (at *Attempts) StepSaves() {
 			continue
 		}
 		if k.Version > at.confirmer.Confirmed() || !at.confirmer.Recorded(k) || !at.confirmer.Vouched(k) {
-			if slices.ContainsFunc(at.fleet.Live(), func(n *fleet.Node) bool { return at.roles.IsKeeper(n) && n.Up().Unsynced }) {
+			if slices.ContainsFunc(at.fleet.Live(), func(n *fleet.Node) bool { return at.roles.HoldsRecords(n) && n.Up().Unsynced }) {
 				at.roles.PlaceAgain()
 			}
 			at.routeViaStore(k)

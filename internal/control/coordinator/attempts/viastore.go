@@ -139,7 +139,7 @@ func (at *Attempts) routeViaStore(k *pb.Checkpoint) {
 	case !k.ViaStore() && (at.roles.OneDomain() || k.Version <= at.confirmer.Confirmed() && at.term.Since(at.unsavedSince) > 2*at.fleet.ReconnectTime()):
 		at.term.Log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id}}})
 	case !k.StoreOnly() || catalog.IsRollback(k):
-	case at.rescued(k): // its record goes to the keepers after all
+	case at.rescued(k): // its record goes to the record holders after all
 		at.term.Log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id}}})
 		at.term.StepAgain()
 	case !at.copies.Whole(k) && at.fleet.Gathered() && at.term.Since(at.fleet.LastLoss()) > at.fleet.ReconnectTime():

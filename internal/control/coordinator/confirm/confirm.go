@@ -118,7 +118,7 @@ func (w *Confirmer) confirm(version uint64) {
 	w.term.StepAgain()
 	unsaved := slices.DeleteFunc(slices.Clone(w.cat.Checkpoints), (*pb.Checkpoint).Saved)
 	for _, n := range w.fleet.Live() {
-		if w.roles.IsKeeper(n) || slices.ContainsFunc(unsaved, func(k *pb.Checkpoint) bool { return w.copies.Vouches(n, k) }) {
+		if w.roles.HoldsRecords(n) || slices.ContainsFunc(unsaved, func(k *pb.Checkpoint) bool { return w.copies.Vouches(n, k) }) {
 			n.Touch()
 		}
 	}

@@ -17,7 +17,7 @@ func (w *Confirmer) ShouldKeep(n *fleet.Node, k *pb.Checkpoint) bool {
 	stays := w.copies.IsLocal(k.Record.Id) || !w.copies.Retaining() && !w.cat.Inherited(k.Record.Id) // retention has not begun
 	// Until the store log has a reset, a later epoch would take the new job's record for the old one's newest.
 	wanted := k.Saved() && stays || !k.Saved() && k.Version <= w.confirmed && w.cat.Stored.ResetAt == w.cat.Next.ResetAt
-	return wanted && !k.Summarized() && n.TakesCopies() && !w.Unkept(k) && (w.roles.IsKeeper(n) || w.copies.Vouches(n, k))
+	return wanted && !k.Summarized() && n.TakesCopies() && !w.Unkept(k) && (w.roles.HoldsRecords(n) || w.copies.Vouches(n, k))
 }
 
 // Unkept reports whether no node is given k's record until it is durable, since a later leader that found the record would take

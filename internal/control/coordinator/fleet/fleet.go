@@ -20,23 +20,23 @@ type Fleet struct {
 	cat  catalog.Catalog
 	term *term.Term
 
-	nodes      map[string]*Node
-	sessions   map[uint64]*Node
-	keepers    map[uint64][]*Node // by record
-	anyDisk    bool               // among the live
-	all        []*Node            // by name
-	live       []*Node            // by name
-	heard      []*Node            // likewise
-	departed   []*Node            // down for so long that they are no longer members
-	rollCalled bool               // since the living have had time to connect
-	moved      bool               // a node came or went
-	lastLoss   time.Time
-	keep       int
-	recover    bool           // the operator vouches that no earlier epoch is running
-	askedRule  retention.Rule // by all the agents together
-	behind     bool           // nodes have records from this epoch's future
-	record     *fitness.Record
-	attendance attendance
+	nodes         map[string]*Node
+	sessions      map[uint64]*Node
+	recordHolders map[uint64][]*Node // by record
+	anyDisk       bool               // among the live
+	all           []*Node            // by name
+	live          []*Node            // by name
+	heard         []*Node            // likewise
+	departed      []*Node            // down for so long that they are no longer members
+	rollCalled    bool               // since the living have had time to connect
+	moved         bool               // a node came or went
+	lastLoss      time.Time
+	keep          int
+	recover       bool           // the operator vouches that no earlier epoch is running
+	askedRule     retention.Rule // by all the agents together
+	behind        bool           // nodes have records from this epoch's future
+	record        *fitness.Record
+	attendance    attendance
 	outage
 
 	leeway           time.Duration
@@ -47,7 +47,7 @@ type Fleet struct {
 // New returns the Fleet of a new leader.
 func New(tm *term.Term) *Fleet {
 	f := &Fleet{cat: tm.Catalog(), term: tm}
-	f.nodes, f.sessions, f.keepers = map[string]*Node{}, map[uint64]*Node{}, map[uint64][]*Node{}
+	f.nodes, f.sessions, f.recordHolders = map[string]*Node{}, map[uint64]*Node{}, map[uint64][]*Node{}
 	f.record = fitness.Recall(f.cat.Ailments, tm.Now())
 	f.countLive() // sets what to keep, even if the roster is empty
 	for _, m := range f.cat.Members {

@@ -40,7 +40,7 @@ func (n *Node) KeepsRecord(k *pb.Checkpoint) bool {
 // Keeping returns the nodes of this allocation that are up, and list k's record.
 func (f *Fleet) Keeping(k *pb.Checkpoint) iter.Seq[*Node] {
 	return func(yield func(*Node) bool) {
-		for _, n := range f.keepers[k.Record.Id] {
+		for _, n := range f.recordHolders[k.Record.Id] {
 			if !n.brought.mistakes(k) && !yield(n) {
 				return
 			}
@@ -48,18 +48,18 @@ func (f *Fleet) Keeping(k *pb.Checkpoint) iter.Seq[*Node] {
 	}
 }
 
-func (f *Fleet) listKeeper(n *Node, ids []uint64) {
+func (f *Fleet) listRecords(n *Node, ids []uint64) {
 	for _, id := range ids {
 		if n.CopiesCount() {
-			f.keepers[id] = append(f.keepers[id], n)
+			f.recordHolders[id] = append(f.recordHolders[id], n)
 		}
 	}
 }
 
-func (f *Fleet) unlistKeeper(n *Node, ids []uint64) {
+func (f *Fleet) unlistRecords(n *Node, ids []uint64) {
 	for _, id := range ids {
-		if f.keepers[id] = slices.DeleteFunc(f.keepers[id], func(m *Node) bool { return m == n }); len(f.keepers[id]) == 0 {
-			delete(f.keepers, id)
+		if f.recordHolders[id] = slices.DeleteFunc(f.recordHolders[id], func(m *Node) bool { return m == n }); len(f.recordHolders[id]) == 0 {
+			delete(f.recordHolders, id)
 		}
 	}
 }

@@ -40,8 +40,8 @@ func (f *Fleet) Hear(n *Node, up *pb.Up, now time.Time) *pb.UpChanges {
 	changed, report := n.picture.Take(up), cmp.Or(up.Report, &pb.Report{})
 	report.Holdings, n.role = n.picture.Holdings(), n.role.after(report)
 	n.up, n.reported = &pb.Up{Report: report, Records: n.picture.Records(), Unsynced: up.Unsynced, Fence: up.Fence, Confirm: up.Confirm, Paused: up.Paused, Notices: up.Notices}, now
-	f.unlistKeeper(n, changed.Records.GetRemoved())
-	f.listKeeper(n, changed.Records.GetAdded())
+	f.unlistRecords(n, changed.Records.GetRemoved())
+	f.listRecords(n, changed.Records.GetAdded())
 	n.brought.keepOnly(n.up.Records)
 	n.touchedCopies = append(n.touchedCopies, changed.Dropped...)
 	for _, h := range changed.Held {
@@ -53,7 +53,7 @@ func (f *Fleet) Hear(n *Node, up *pb.Up, now time.Time) *pb.UpChanges {
 // Disconnect ends a node's session.
 func (f *Fleet) Disconnect(n *Node, now time.Time) {
 	delete(f.sessions, n.session)
-	f.unlistKeeper(n, n.up.Records)
+	f.unlistRecords(n, n.up.Records)
 	n.session, n.changed, n.lost, n.joining, f.moved = 0, now, true, false, true
 	if now.Sub(n.awaited) > lossesApart*f.ReconnectTime() {
 		f.lastLoss, n.awaited = now, now

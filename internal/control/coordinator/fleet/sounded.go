@@ -37,9 +37,9 @@ func (f *Fleet) soundedSince(t time.Time) (alive []*Node) {
 	return alive
 }
 
-// KeepersAlive reports whether a restore that began to wait at since should wait on, as living nodes may
+// RecordHoldersAlive reports whether a restore that began to wait at since should wait on, as living nodes may
 // keep the only records of a saved checkpoint. Those are in two domains.
-func (f *Fleet) KeepersAlive(since time.Time) bool {
+func (f *Fleet) RecordHoldersAlive(since time.Time) bool {
 	met := func(n *Node) bool { return n.hello.Incarnation != 0 }
 	return f.DonorsHeldUp(since) || !f.cat.AllHeard && len(slices.DeleteFunc(f.soundedSince(since), met)) > 0 && CountDomains(slices.DeleteFunc(f.Absent(), met)) >= 2
 }

@@ -70,7 +70,7 @@ func (se *Sender) StartAfresh(n *fleet.Node) { mailOf(n).sent = nil }
 
 // NoteReport takes in that n has reported.
 func (se *Sender) NoteReport(n *fleet.Node, now time.Time) {
-	if se.roles.IsKeeper(n) || mailOf(n).sent == nil || !midSave(n.Up().Report) {
+	if se.roles.HoldsRecords(n) || mailOf(n).sent == nil || !midSave(n.Up().Report) {
 		n.Touch()
 	} else {
 		n.TouchBy(now.Add(se.fleet.Pace().Lag))
@@ -81,7 +81,7 @@ func (se *Sender) NoteReport(n *fleet.Node, now time.Time) {
 // change neither: it frees nothing, and at scale a round of orders would delay its save.
 type grounds struct {
 	active bool
-	placed time.Time // of partners and keepers
+	placed time.Time // of partners and record holders
 
 	// For sources in the store.
 	dirs map[string]bool // whether each has yet to be searched

@@ -21,9 +21,9 @@ func (se *Sender) readShelf() shelf {
 	return s
 }
 
-// recordOrders has keepers hold the records of the checkpoints that are on the nodes.
+// recordOrders has record holders hold the records of the checkpoints that are on the nodes.
 func (se *Sender) recordOrders(n *fleet.Node, s shelf, down *pb.Down) {
-	held, keeps := n.Up().Records, se.roles.IsKeeper(n) || s.vouchers[n]
+	held, keeps := n.Up().Records, se.roles.HoldsRecords(n) || s.vouchers[n]
 	if se.fleet.Behind() || !keeps && len(held) == 0 {
 		return
 	}

@@ -206,7 +206,7 @@ func (rs *Restores) choose(run *pb.Run, number uint64, r *round) {
 	if run.Origin != run.Number {
 		began = rs.term.RunBegun()
 	}
-	if inherited && (rs.fleet.KeepersAlive(began) || rs.fleet.AwaitsNodes() && !rs.fleet.Recovering() && rs.term.Since(began) < rs.term.RestoreWait()) {
+	if inherited && (rs.fleet.RecordHoldersAlive(began) || rs.fleet.AwaitsNodes() && !rs.fleet.Recovering() && rs.term.Since(began) < rs.term.RestoreWait()) {
 		return
 	}
 	if err := rs.cat.History().Undecided(rs.copies.Whole); err != nil {

@@ -12,11 +12,11 @@ import (
 	"halyard.example/kedge/internal/format/ranks"
 )
 
-// MaxKeepers nodes keep each commit record. A record grows with the cluster, so
+// MaxRecordHolders nodes keep each commit record. A record grows with the cluster, so
 // sending it to every holder would cost the square of the node count.
-const MaxKeepers = 16
+const MaxRecordHolders = 16
 
-// Place gives out partners and keepers again after the fleet has changed, or a keeper's disk has held up a save.
+// Place gives out partners and record holders again after the fleet has changed, or a record holder's disk has held up a save.
 func (ro *Roles) Place() {
 	ro.drawZones()
 	// It reaches every node, so while thousands are joining it is done only now and then.
@@ -42,13 +42,13 @@ func (ro *Roles) Place() {
 		pool = well
 	}
 	for _, n := range ro.fleet.All() {
-		if roleOf(n).keeper && n.Live() && !slices.Contains(current, n.Name()) {
+		if roleOf(n).holdsRecords && n.Live() && !slices.Contains(current, n.Name()) {
 			current = append(current, n.Name())
 		}
-		roleOf(n).keeper = false
+		roleOf(n).holdsRecords = false
 	}
-	for _, n := range ro.lookup(placement.Spread(ro.describe(pool), current, min(len(pool), cmp.Or(ro.term.Config().Keepers, MaxKeepers)))) {
-		roleOf(n).keeper = true
+	for _, n := range ro.lookup(placement.Spread(ro.describe(pool), current, min(len(pool), cmp.Or(ro.term.Config().RecordHolders, MaxRecordHolders)))) {
+		roleOf(n).holdsRecords = true
 	}
 }
 

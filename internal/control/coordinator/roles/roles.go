@@ -1,4 +1,4 @@
-// Package roles gives the nodes their partners, and chooses the keepers of records and the voters.
+// Package roles gives the nodes their partners, and chooses the record holders and the voters.
 package roles
 
 import (
@@ -59,11 +59,11 @@ func (ro *Roles) Cramped() bool { return ro.cramped }
 
 // role is one node's.
 type role struct {
-	partners []*fleet.Node
-	sounded  []*fleet.Node
-	room     int64 // see steadyRoom
-	keeper   bool
-	walled   bool // its copies have once reached none of its partners
+	partners     []*fleet.Node
+	sounded      []*fleet.Node
+	room         int64 // see steadyRoom
+	holdsRecords bool
+	walled       bool // its copies have once reached none of its partners
 }
 
 func roleOf(n *fleet.Node) *role { return fleet.Notes[role](n) }
@@ -80,8 +80,8 @@ func (ro *Roles) FirstPartners(n *fleet.Node) []*fleet.Node {
 // Sounded returns the nodes with which n exchanges soundings. Some may be down.
 func (ro *Roles) Sounded(n *fleet.Node) []*fleet.Node { return roleOf(n).sounded }
 
-// IsKeeper reports whether n keeps every commit record.
-func (ro *Roles) IsKeeper(n *fleet.Node) bool { return roleOf(n).keeper }
+// HoldsRecords reports whether n keeps every commit record.
+func (ro *Roles) HoldsRecords(n *fleet.Node) bool { return roleOf(n).holdsRecords }
 
 // PlaceAgain asks for a new placement.
 func (ro *Roles) PlaceAgain() { ro.misplaced = true }

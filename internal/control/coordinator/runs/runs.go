@@ -103,7 +103,7 @@ func (ru *Runs) sightRuns() []*Sighting {
 			}
 			ru.reported[r.Id] = true
 			active := n.Reported().Add(-time.Duration(r.ActiveForMs) * time.Millisecond)
-			opened := n.Reported().Add(-time.Duration(max(r.OpenForMs, r.ActiveForMs)) * time.Millisecond) // release 0.5.0 gives only the second
+			opened := n.Reported().Add(-time.Duration(r.OpenForMs) * time.Millisecond)
 			if r.Id == current {
 				ru.parts, ru.opened = append(ru.parts, Part{n, r}), term.Earliest(ru.opened, opened)
 				if r.Active {

@@ -8,8 +8,8 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// Wherever all of a saved checkpoint's bundles can be had, so can its record. Keepers have that, and so do the holders
-// of the first bundle. If some nodes are no keepers, the store therefore gets the record before it gets that bundle.
+// Wherever all of a saved checkpoint's bundles can be had, so can its record. Record holders have that, and so do the holders
+// of the first bundle. If some nodes are no record holders, the store therefore gets the record before it gets that bundle.
 type earlyState struct {
 	recordedDir string // the last to get one
 	recording   bool
@@ -17,7 +17,7 @@ type earlyState struct {
 
 // mayDrainFirst reports whether k's first bundle may be written, and sees to that if not.
 func (w *Work) mayDrainFirst(k *pb.Checkpoint) bool {
-	if w.recordedDir == k.Dir || !k.Saved() || !slices.ContainsFunc(w.fleet.Live(), func(n *fleet.Node) bool { return !w.roles.IsKeeper(n) }) {
+	if w.recordedDir == k.Dir || !k.Saved() || !slices.ContainsFunc(w.fleet.Live(), func(n *fleet.Node) bool { return !w.roles.HoldsRecords(n) }) {
 		return true
 	}
 	if !w.recording && w.cat.Announced(k) && w.term.StoreUsable() { // a later epoch looks only where the store log points

@@ -14,8 +14,8 @@ type Config struct {
 	Hello *pb.Hello // the leader's own
 	Term  uint64
 	Nonce uint64 // random; keeps task IDs and confirmations apart from other leaders'
-	// Keepers is how many nodes keep each commit record; 0 means roles.MaxKeepers.
-	Keepers int
+	// RecordHolders is how many nodes keep each commit record; 0 means roles.MaxRecordHolders.
+	RecordHolders int
 	// TaskStall is how long a task may stand still; 0 means timing.TaskStall.
 	TaskStall time.Duration
 	// SpareBundles is for catalog.NewSpare.
