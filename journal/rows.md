@@ -17,6 +17,19 @@ A rack's zone is the widest domain around it that the job can outlive (`placemen
 | When are zones drawn? | With the partners, which is at most every 0.8 s at 8,192 nodes; or at once | At once, since a commit goes by them. It is arithmetic on racks, and runs no placement. |
 | A third copy in a third row? | Wherever there are three; or only where they are even | Only where no row has more than a third of the nodes. Otherwise it goes to a third rack, a fixed distance along the ring, so each node gets one. |
 
+## When the estimate is wrong
+
+The first version drew zones from estimates alone, and a model that tested it stopped two jobs for good, which the same racks with no rows ran. In one, the second row was two spares with small disks. In the other, four pins that waited for the store filled the disks of a small row. Slurm's users get rows without asking, so that was a regression. We then thinned the links of a row that had only spares. Each save took 15 s, and 0.2 s with no rows, where hedges go round the slow racks.
+
+So a zone now also gives way on evidence (`attempts/zones.go`), for 10 minutes and then ever longer. That alone did not rescue the pins: by the time that the small row refused a copy, it had no room for its own shards either. The estimate therefore counts pins and owed checkpoints too. It also leaves out a rack that cannot hold even one shard, since a new leader forgets the evidence, and would skip two calls again. The simulation then showed that skips in a backlog were taken for such evidence, so a node must now have refused a bundle with no earlier call open.
+
+| Considered | Why not |
+|---|---|
+| A node that refuses one copy is no taker. | Diskless nodes refuse for a moment in most saves, until they hear of a drop. Rows would seldom hold. |
+| One slow node's copies make its row give way. | Its own link may be to blame, and the row would lose its protection for nothing. It takes most of the row. |
+| Giving way as soon as a save is four times slower | A stall of a few seconds would cost ten minutes of protection. It takes 30 s by default, so the 15 s saves above stay slow, and safe. |
+| Giving way when calls are skipped for a backlog | A job that merely calls too often would lose its rows. |
+
 ## Keeping racks paired
 
 Planning by zones alone would give the largest bundle of one row to the lightest node of the other. With uneven shards, most racks of one row would then share a bundle with most of the other's, and any two dead racks would lose something. So a zone's incoming bundles are first cut into runs by their owners' racks. From `go test -v ./internal/control/placement -bench InRows`, for 64 racks of 32 (63 for three rows):

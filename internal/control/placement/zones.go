@@ -19,6 +19,8 @@ type Rack struct {
 	Apart  []string // the racks that it cannot reach
 }
 
+func (r Rack) isIn(domain string) bool { return r.Name == domain || slices.Contains(r.Within, domain) }
+
 // Load is one checkpoint.
 type Load struct {
 	Shares int   // the nodes that have a part of it
@@ -58,12 +60,16 @@ func canOutlive(domain string, racks []Rack, load Load) bool {
 	var outside []*Rack
 	var cuts [][]string
 	all, takers, room := 0, 0, int64(0)
+	// Where room is short everywhere, the racks would fare no better than the zone.
+	share := load.Bytes / int64(max(1, load.Shares))
+	roomInside := slices.ContainsFunc(racks, func(rack Rack) bool { return rack.isIn(domain) && rack.Takers > 0 && rack.Room >= 2*share })
 	for i, rack := range racks {
 		switch all += rack.Takers; {
-		case rack.Name == domain || slices.Contains(rack.Within, domain):
+		case rack.isIn(domain):
 			if len(rack.Apart) > 0 {
 				cuts = append(cuts, rack.Apart)
 			}
+		case roomInside && rack.Room < share:
 		case rack.Takers > 0:
 			if takers == 0 || rack.Room < room {
 				room = rack.Room

@@ -158,6 +158,9 @@ func TestAZoneIsTheWidestDomainThatTheOthersCanBear(t *testing.T) {
 			append(twoRows(64, 96, plenty), rack("a", 32, plenty)),
 			192, share, map[string]string{"a": "a", "a1": "a", "a2": "a", "b1": "b"},
 		},
+		"the other row has next to no room": {
+			append(twoRows(64, 0, plenty)[:2], rack("b1", 64, share/2, "b")), 64, share, onlyB,
+		},
 		"a large hall is taken by rows": {
 			[]Rack{rack("a1", 100, plenty, "h", "a"), rack("b1", 100, plenty, "h", "b"), rack("c1", 4, plenty, "g", "c")},
 			204, share, map[string]string{"a1": "a", "b1": "b", "c1": "g"},

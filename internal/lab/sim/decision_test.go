@@ -14,6 +14,7 @@ func checkDecision(w *world, l *leader, entry *pb.Entry) {
 	cat := l.group.cat
 	checkThinning(w, l, entry.GetUpkeep().GetThin())
 	checkFork(w, l, entry)
+	checkGivingWay(w, l, entry.GetEvent())
 	checkRoster(w, l, entry)
 	checkHoldersKnown(w, cat.Stored, cat.Find(entry.GetSave()).GetRecord())
 	short := func(b *pb.Bundle) bool {

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func (l *leader) rows(test func(*pb.Up) bool) int {
 	return len(found)
 }
 
-// spansRows reports whether l hears nodes that are well in two rows.
+// spansRows reports whether l hears nodes that are well in two rows, and has not said that it does without one.
 func (l *leader) spansRows() bool {
 	found := map[string]bool{}
 	for n := range l.heard {
@@ -53,7 +54,19 @@ func (l *leader) spansRows() bool {
 			found[n.row] = true
 		}
 	}
-	return len(found) > 1
+	return len(found) > 1 && !l.rowGaveWay
+}
+
+// checkGivingWay lets a leader do without a row only once a call has waited for a quarter of its deadline.
+func checkGivingWay(w *world, l *leader, event *pb.Event) {
+	if !strings.Contains(event.GetDetail(), "saves do not wait for the nodes outside") {
+		return
+	}
+	waited := func(c *call) bool { return w.now.Sub(c.at).Milliseconds() >= w.settings.AttemptDeadlineMs/4 }
+	isOpen := func(p *part) bool { return len(p.attempts) > 0 && waited(p.run.calls[p.attempts[0].Seq-1]) }
+	if l.rowGaveWay = true; !slices.ContainsFunc(w.runs, func(r *run) bool { return slices.ContainsFunc(r.parts, isOpen) }) {
+		w.violate("%s gave a row up, though no call has waited for it", l.node.name)
+	}
 }
 
 func inRow(w *world, row string) []*node {

@@ -71,6 +71,7 @@ func outOfIDs(cat catalog.Catalog) *pb.Skip {
 }
 
 func (at *Attempts) skip(a *Attempt, room Room) {
+	zonesAfterSkip(at, a, room)
 	outcome := &pb.Outcome{Seq: a.seq, Step: a.step, Skip: at.blame(a, withRule(a.skip, room.Waiting())).Of(a.pin)}
 	at.term.Log(&pb.Entry{Op: &pb.Entry_Skip{Skip: outcome}})
 	// In a backlog, an outcome can be forgotten before its nodes hear it, and is then logged again.
@@ -206,6 +207,7 @@ func (at *Attempts) tryCommit(run *pb.Run, a *Attempt, room Room) bool {
 	}
 	at.followRoom(a, room)
 	at.noteUnsent(a, room)
+	zonesDuringWait(at, a, room)
 	a.skip = at.overdue(a, t, ready, room)
 	return false
 }

@@ -37,7 +37,7 @@ type Roles struct {
 // New returns the Roles of a new leader.
 func New(tm *term.Term, fl *fleet.Fleet) *Roles {
 	ro := &Roles{cat: tm.Catalog(), term: tm, fleet: fl}
-	ro.misplaced = true
+	ro.misplaced, ro.rests = true, map[string]rest{}
 	ro.term.ForEachRun(func() {
 		ro.Cramp(false)
 		ro.trying = false

@@ -1,11 +1,15 @@
 package roles
 
 import (
+	"fmt"
 	"math"
+	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/placement"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 // A node's room counts as greater only once it has grown by one part in roomSlack, or a job at the edge would change its zones at every call.
@@ -15,8 +19,69 @@ const roomSlack = 8
 type zoning struct {
 	zonesDue bool
 	changes  int
+	lasting  int                      // see countLasting
 	packing  float64                  // by how much the state compresses; 0 until that has been measured
 	members  map[string][]*fleet.Node // by zone
+	rests    map[string]rest          // of the zones that have given way
+}
+
+// rest is a time in which a domain is no zone. Trying it again may cost a call or two, so each is twice as long as the last.
+type rest struct {
+	until  time.Time // zero once it is over
+	length time.Duration
+}
+
+const firstRest, longestRest = 10 * time.Minute, 160 * time.Minute
+
+// HasZones reports whether any is wider than a rack.
+func (z *zoning) HasZones() bool { return len(z.members) > 0 }
+
+// Members returns a zone's live nodes.
+func (z *zoning) Members(zone string) []*fleet.Node { return z.members[zone] }
+
+// Stands reports whether there is such a zone, and it has not just given way.
+func (z *zoning) Stands(zone string) bool {
+	return len(z.members[zone]) > 0 && z.rests[zone].until.IsZero()
+}
+
+// GiveWay has a zone's parts take its place for a while. why says what is wrong with the nodes outside it.
+func (ro *Roles) GiveWay(zone, why string) {
+	if !ro.Stands(zone) {
+		return
+	}
+	length := min(max(firstRest, 2*ro.rests[zone].length), longestRest)
+	ro.rests[zone], ro.zonesDue = rest{ro.term.Now().Add(length), length}, true
+	ro.term.Event(&pb.Event{Kind: "keep", Detail: fmt.Sprintf(
+		"for %.0f minutes, saves do not wait for the nodes outside %s, since %s; only a durable checkpoint then survives its loss", length.Minutes(), zone, why)})
+	ro.term.StepAgain()
+}
+
+// countLasting counts the checkpoints that stay on the nodes besides those of --keep and the drain. They are pins, and those that the store is owed.
+func (ro *Roles) countLasting() {
+	if !ro.fleet.Layout.Nested() {
+		return
+	}
+	pins, others := 0, 0
+	for _, k := range ro.cat.Checkpoints {
+		if !k.Saved() || k.Durable() || k.Lost() {
+			continue
+		} else if ro.cat.Pinned(k.Record.Id) {
+			pins++
+		} else {
+			others++
+		}
+	}
+	if lasting := pins + max(0, others-ro.fleet.Keep()-sizing.Passing); lasting != ro.lasting {
+		ro.lasting, ro.zonesDue = lasting, true
+	}
+}
+
+func (ro *Roles) endRests() {
+	for zone, r := range ro.rests {
+		if !r.until.IsZero() && ro.term.Now().After(r.until) {
+			ro.rests[zone], ro.zonesDue = rest{length: r.length}, true
+		}
+	}
 }
 
 // Zoning returns a number that changes whenever a node's zone does.
@@ -27,7 +92,8 @@ func (z *zoning) NotePacking(ratio float64) { z.packing, z.zonesDue = ratio, tru
 
 // drawZones decides which domains wider than a rack the job is to outlive. Unlike the partners, that never lags, since a commit goes by it.
 func (ro *Roles) drawZones() {
-	if !ro.misplaced && !ro.zonesDue {
+	ro.endRests()
+	if ro.countLasting(); !ro.misplaced && !ro.zonesDue {
 		return
 	}
 	var zones map[string]string
@@ -63,6 +129,7 @@ func (ro *Roles) describeRacks() []placement.Rack {
 				rack.Takers, rack.Room = rack.Takers+1, min(rack.Room, ro.steadyRoom(n))
 			}
 		}
+		rack.Within = slices.DeleteFunc(slices.Clone(rack.Within), func(domain string) bool { return !ro.rests[domain].until.IsZero() })
 		racks = append(racks, rack)
 	}
 	return racks
@@ -98,7 +165,7 @@ func (ro *Roles) steadyRoom(n *fleet.Node) int64 {
 
 // room returns the bytes of each checkpoint that n can hold, before compression, and still skip no call.
 func (ro *Roles) room(n *fleet.Node) int64 {
-	job := sizing.Job{State: n.StateBytes(), Keep: ro.fleet.Keep(), Diskless: n.Hello().Diskless, Ratio: ro.packing}
+	job := sizing.Job{State: n.StateBytes(), Keep: ro.fleet.Keep() + ro.lasting, Diskless: n.Hello().Diskless, Ratio: ro.packing}
 	limit := n.Up().GetReport().GetUsage().GetDiskCap()
 	if job.Diskless {
 		limit = n.MemoryRoom()

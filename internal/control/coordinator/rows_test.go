@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func inTwoRows(t *testing.T) *story {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c", "d")
+	for i, row := range []string{"row1", "row1", "row2", "row2"} {
+		s.ups[i].Hello.Within = []string{row}
+	}
+	s.lead(s.c.cat)
+	return s
+}
+
+func TestARowGivesWayAtTheSecondCallThatTheOthersHaveNoRoomFor(t *testing.T) {
+	s := inTwoRows(t)
+	run := s.launch("run1")
+	s.save(run, 0, 2)
+	for _, stands := range []bool{true, false} {
+		s.capture(run, func(a *pb.AttemptReport) { a.Skip = &pb.Skip{Cause: "partner", Node: "a"} })
+		s.pass(2 * time.Second)
+		require.Equal(t, stands, s.c.roles.Stands("row1"))
+		require.True(t, s.c.roles.Stands("row2"))
+	}
+	s.save(run, 0, 1)
+	require.EqualValues(t, 4, s.c.reporter.List()[1].Step)
+}
+
+func TestARowThatTheOthersCannotServeGivesWayForAWhile(t *testing.T) {
+	s := inTwoRows(t)
+	run := s.launch("run1")
+	s.save(run, 0, 2)
+	require.Equal(t, []string{"row1", "row2"}, s.c.reporter.Status(true).Survival.Domains)
+
+	s.save(run, 0, 1)
+	s.pass(15 * time.Second)
+	require.Len(t, s.c.reporter.List(), 1, "two racks of one row are not enough")
+	s.pass(20 * time.Second)
+	require.Len(t, s.c.reporter.List(), 2)
+	require.Equal(t, []string{"row1"}, s.c.reporter.Status(true).Survival.Fatal)
+	require.Empty(t, tasksOfKind(s, pb.Task_FETCH))
+
+	s.pass(10*time.Minute - 10*time.Second)
+	for range 20 {
+		if s.pass(time.Second); len(tasksOfKind(s, pb.Task_FETCH)) > 0 {
+			break
+		}
+	}
+	require.Equal(t, []int64{2}, repairedSteps(s))
+	require.Equal(t, []string{"row2"}, tasksOfKind(s, pb.Task_FETCH)[0].Node.Hello().Within)
+}
