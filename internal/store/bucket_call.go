@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
@@ -88,7 +89,7 @@ func (b *bucket) call(ctx context.Context, key string, tries int, request func(c
 			return err
 		}
 		select {
-		case <-time.After(delay):
+		case <-time.After(delay*3/4 + rand.N(delay/2)): // so that a crowd does not come back in step
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %s", ctx.Err(), err.Error())
 		}

@@ -47,7 +47,10 @@ func (w watchful) RoundTrip(request *http.Request) (*http.Response, error) {
 		cancel(nil)
 		return nil, err
 	}
-	response.Body = awaitedBody{response.Body, timer, limit, cancel}
+	if response.StatusCode < http.StatusInternalServerError {
+		noteMoved(ctx)
+	}
+	response.Body = awaitedBody{response.Body, ctx, timer, limit, cancel}
 	return response, nil
 }
 
@@ -66,6 +69,7 @@ func (b sentBody) Read(p []byte) (int, error) {
 // awaitedBody counts only the time for which its reader waits.
 type awaitedBody struct {
 	io.ReadCloser
+	ctx    context.Context
 	timer  *time.Timer
 	limit  time.Duration
 	cancel context.CancelCauseFunc
@@ -74,7 +78,11 @@ type awaitedBody struct {
 func (b awaitedBody) Read(p []byte) (int, error) {
 	b.timer.Reset(b.limit)
 	defer b.timer.Stop()
-	return b.ReadCloser.Read(p)
+	n, err := b.ReadCloser.Read(p)
+	if n > 0 {
+		noteMoved(b.ctx)
+	}
+	return n, err
 }
 
 func (b awaitedBody) Close() error {

@@ -83,6 +83,7 @@ func (d *directory) wait(ctx context.Context, done <-chan error) error {
 // do runs call, and abandons it if ctx ends first. After an error the caller
 // must leave alone whatever call writes to.
 func (d *directory) do(ctx context.Context, call func() error) error {
+	defer noteMoved(ctx)
 	return d.wait(ctx, d.start(ctx, call))
 }
 

@@ -12,10 +12,10 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/tick"
-	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/control/usher"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -70,7 +70,10 @@ func Run(ctx context.Context, config Config, node Node) error {
 	}
 	m.told.Store(new(timing.Of(int(config.Hello.Settings.GetNodes()), config.Hello.Settings)))
 	running, stop := context.WithCancelCause(ctx)
-	service := &service{member: m, stop: stop}
+	if m.Guest == nil {
+		m.Guest = m.newGuest()
+	}
+	service := &service{member: m, stop: stop, desk: usher.NewDesk(m.Hello.Settings, m.newWatcher().See, m.claimant.Load)}
 	if config.View.Entry != nil {
 		m.join(running, config.View)
 	}
@@ -79,6 +82,7 @@ func Run(ctx context.Context, config Config, node Node) error {
 	parts.Go(func() { stop(rpc.Serve(running, config.Listener, config.TLS, service.serve)) })
 	parts.Go(func() { stop(m.watchStore(running)) })
 	parts.Go(func() { stop(m.followLeader(running)) })
+	parts.Go(func() { service.desk.Run(running) })
 	parts.Go(func() { records.run(running) })
 	parts.Go(func() { service.awaitKnocks(running) })
 	<-running.Done()
@@ -121,84 +125,6 @@ func (m *member) pace() timing.Pace {
 	pace := *m.told.Load()
 	pace.Leeway = m.leeway.get()
 	return pace
-}
-
-// watchStore looks for an epoch to join or claim, for as long as there is no leader.
-func (m *member) watchStore(ctx context.Context) error {
-	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Identity: m.Identity, Machine: machine(), Led: m.leaderAnswers, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
-	watcher.TakeOver = m.TakeOver
-	watcher.Now = time.Now
-	watcher.Claiming = func() { m.claimant.Store(true) }
-	watcher.Admitted = func(ctx context.Context) error { return creds.CheckCurrent(ctx, m.Store, m.TLS) }
-	watcher.Needed = func() bool { return m.node.Report().HasNewRun() }
-	var voters fate // as of the last look
-	watcher.Dead = func(ctx context.Context, epoch uint64, addresses []string) bool {
-		if m.pace().Probes() {
-			voters = m.quorumFate(ctx, epoch, addresses)
-		}
-		return voters == gone
-	}
-	complaint := ""
-	var seen *pb.Ledger
-	for {
-		rest := m.pace().Lag
-		if _, led := m.state(); led || len(m.lonely) > 0 {
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-m.lonely:
-			}
-			watcher.LostLeader()
-			// The voters usually name the next leader before the store is needed, for as long as their epoch stands.
-			if e, _ := m.state(); e != nil {
-				rpc.Sleep(e.ctx, m.pace().Answer()-timing.Glance)
-			}
-			voters = unknown
-			continue
-		}
-		watcher.Leeway = m.leeway.get()
-		if m.rival.Swap(false) {
-			watcher.Forget()
-		}
-		if voters == mute {
-			watcher.Leeway -= timing.Outside
-		}
-		voters = unknown
-		view, err := watcher.Look(ctx, time.Now())
-		if view.Entry != nil {
-			m.join(ctx, view)
-		}
-		m.claimant.Store(false)
-		if errors.Is(err, epoch.ErrReleased) {
-			return err
-		}
-		// A store that refuses an agent at its start is misconfigured. Later it is down, and the node's copies are still needed.
-		if code := errcode.CodeOf(err); errors.Is(err, epoch.ErrNotOurs) || errors.Is(err, creds.ErrOtherKey) || seen == nil && (code == errcode.Denied || code == errcode.Unsafe) {
-			return err
-		}
-		if err != nil && ctx.Err() == nil && err.Error() != complaint {
-			if complaint = err.Error(); errors.Is(err, epoch.ErrSilent) {
-				m.Log.Warn("waiting to take the job over", "reason", err)
-			} else {
-				m.Log.Error("cannot read the cluster's state from the store", "error", err)
-			}
-		}
-		if view.Entry != nil {
-			// Its leader lives, and lists the nodes anew as they join. Thousands must not read every list.
-			if view.Entry.Epoch == seen.GetEpoch() && view.Entry.Number != seen.GetNumber() {
-				rest = m.pace().Answer()
-			}
-			seen = view.Entry
-		} else if err == nil {
-			rest /= 4 // a claim is in the making
-		}
-		if voters == mute {
-			rest -= timing.Glance // spent waiting for them
-		}
-		if !rpc.Sleep(ctx, rest) {
-			return nil
-		}
-	}
 }
 
 // join enters the view's epoch, unless the member has been in a later one.

@@ -45,6 +45,7 @@ type testCluster struct {
 	store   store.Store
 	secure  *tls.Config
 	compare func(float64) float64 // for the next member
+	nodes   uint32                // likewise
 }
 
 type testMember struct {
@@ -65,7 +66,7 @@ func newTestCluster(t *testing.T) *testCluster {
 func (c *testCluster) start(name string, clock *tick.Clock) *testMember {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c, err)
-	hello := &pb.Hello{Name: name, Domain: name, ControlAddress: listener.Addr().String(), Settings: &pb.Settings{Copies: 2}}
+	hello := &pb.Hello{Name: name, Domain: name, ControlAddress: listener.Addr().String(), Settings: &pb.Settings{Copies: 2, Nodes: c.nodes}}
 	config := Config{Hello: hello, Listener: listener, Store: c.store, TLS: c.secure, Clock: clock, Compare: c.compare, Log: slog.New(slog.DiscardHandler)}
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup

@@ -10,6 +10,7 @@ import (
 
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/usher"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -31,12 +32,13 @@ type Config struct {
 	Hello    *pb.Hello    // Run fills in Incarnation
 	Listener net.Listener // plain TCP, reached at Hello.ControlAddress
 	Store    store.Store
-	TLS      *tls.Config // for both ends of a connection
-	Identity []byte      // of the store, as creds.Identity gave it at the start
-	View     epoch.View  // if set, the epoch to join without a look at the store
-	TakeOver bool        // as in epoch.Watcher
-	Dir      string      // where commit records are kept; empty on a diskless node
-	Clock    *tick.Clock // which it keeps with the leader's, and which the others follow while it leads; nil for tick.Job
+	TLS      *tls.Config  // for both ends of a connection
+	Identity []byte       // of the store, as creds.Identity gave it at the start
+	View     epoch.View   // if set, the epoch to join without a look at the store
+	Guest    *usher.Guest // if set, the one through which the agent has learnt of its store
+	TakeOver bool         // as in epoch.Watcher
+	Dir      string       // where commit records are kept; empty on a diskless node
+	Clock    *tick.Clock  // which it keeps with the leader's, and which the others follow while it leads; nil for tick.Job
 	// Compare, if set, is called at each heartbeat with the median of what it has returned on all nodes: the
 	// seconds a byte of their copies to partners. Each is 0 if there is none. It must not block.
 	Compare func(median float64) (own float64)

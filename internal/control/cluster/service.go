@@ -5,12 +5,14 @@ import (
 
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/control/usher"
 	"halyard.example/kedge/internal/format/pb"
 )
 
 // service answers on the control port.
 type service struct {
 	member *member
+	desk   *usher.Desk
 	stop   func(error) // ends the member
 }
 
@@ -23,6 +25,8 @@ func (s *service) serve(kind rpc.Kind, link *rpc.Link) {
 		s.raft(link)
 	case rpc.Renewal:
 		s.renew(link)
+	case rpc.Usher:
+		s.desk.Serve(link)
 	case rpc.Replaced:
 		s.replaced(link)
 	case rpc.OldSession:

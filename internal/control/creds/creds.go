@@ -32,6 +32,8 @@ type vault interface {
 	create(ctx context.Context) error
 	// check fails if an agent cannot trust what it has loaded.
 	check(ctx context.Context, cert tls.Certificate) error
+	// checkPrivate is the part of that which writes nothing.
+	checkPrivate(ctx context.Context) error
 	// stored returns the store's file for cert.
 	stored(cert tls.Certificate) (key string, file []byte, err error)
 	// putBack writes a missing file outside the store again, and returns its path if it has.
@@ -68,7 +70,9 @@ func (v inStore) create(ctx context.Context) error {
 	return v.store.Create(ctx, Key, file)
 }
 
-func (v inStore) check(ctx context.Context, _ tls.Certificate) error {
+func (v inStore) check(ctx context.Context, _ tls.Certificate) error { return v.checkPrivate(ctx) }
+
+func (v inStore) checkPrivate(ctx context.Context) error {
 	return v.store.Properties().Owners.CheckPrivate(ctx, Key)
 }
 
@@ -93,6 +97,15 @@ func Ensure(ctx context.Context, s store.Store) (*tls.Config, error) {
 		return nil, err
 	}
 	return config, vaultOf(s).check(ctx, config.Certificates[0])
+}
+
+// Join is Ensure for an agent that comes after others, which have made the credentials and tried the store's writes.
+func Join(ctx context.Context, s store.Store) (*tls.Config, error) {
+	config, err := Load(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	return config, vaultOf(s).checkPrivate(ctx)
 }
 
 // Check fails as Ensure would for the credentials that the store has, and makes none.

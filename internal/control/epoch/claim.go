@@ -218,9 +218,9 @@ func noteHalfDrained(ctx context.Context, st store.Store, cat catalog.Catalog, u
 	return err
 }
 
-// briefly bounds a few store operations.
+// briefly bounds the silence of the store during a few operations.
 func briefly(ctx context.Context, work func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, timing.StoreWork)
+	ctx, cancel := store.WhileMoving(ctx, timing.StoreWork)
 	defer cancel()
 	return work(ctx)
 }

@@ -50,6 +50,8 @@ type Watcher struct {
 	Now func() time.Time
 	// Leeway is added to the lease's time while the network is slow.
 	Leeway time.Duration
+	// Chosen is set for the agent on which a crowd counts to claim. It does what a few would otherwise be drawn for.
+	Chosen bool
 	// SpareBundles is for catalog.NewSpare.
 	SpareBundles int
 
@@ -57,8 +59,10 @@ type Watcher struct {
 	wasLed     bool
 	location   string
 	entry      *pb.Ledger
+	outline    *pb.Ledger // an entry without its roster, as it passes between agents
 	lease      *pb.Lease
-	stillSince time.Time // zero unless every look since the lease last moved has succeeded
+	patience   time.Duration // with a silent store
+	stillSince time.Time     // zero unless every look since the lease last moved has succeeded
 
 	tried, wrote time.Time // a write of its own; see contests
 	unwritable   error
@@ -95,8 +99,12 @@ var ErrNotOurs = errors.New("the store is in use")
 
 // Look reads the store, and claims an epoch if the last one's lease has lapsed.
 func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
+	return w.look(ctx, now, true, w.read)
+}
+
+func (w *Watcher) look(ctx context.Context, now time.Time, firstHand bool, read func(context.Context) (moved bool, err error)) (View, error) {
 	before, last := w.lease, w.entry
-	moved, err := w.read(ctx)
+	moved, err := read(ctx)
 	if err != nil {
 		w.Forget()
 		return View{}, err
@@ -119,8 +127,10 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 		// The jitter lets one claim become visible before the others are tried.
 		w.stillSince = seen.Add(time.Duration(w.Rand.Int64N(int64(w.pace().Lease() / 16))))
 	}
-	w.firstWrite(ctx, now)
-	if w.mayClaim(ctx, now.Sub(w.stillSince)) {
+	if firstHand {
+		w.firstWrite(ctx, now)
+	}
+	if firstHand && w.mayClaim(ctx, now.Sub(w.stillSince)) {
 		// The lease of a cluster that is well stands still too, on a store that is full or stalled.
 		if alive = here && !ours && !w.entry.Vacant && w.Led != nil && w.Led(ctx, w.entry.Epoch, w.lease.Addresses); !alive {
 			if lapsed, err := w.couldRenew(ctx, now); !lapsed {
@@ -169,32 +179,36 @@ func (w *Watcher) writeSlack() time.Duration {
 }
 
 // read refreshes the entry and the lease, and reports whether either has changed.
+// A store that keeps a read waiting for its turn gets twice as long the next time.
 func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timing.StoreRead)
+	limit := max(w.patience, timing.StoreRead)
+	reading, cancel := store.WhileMoving(ctx, limit)
 	defer cancel()
-	if w.location == "" {
-		if w.location, err = w.Store.Location(ctx); err != nil {
-			return false, err
-		}
+	if moved, err = w.refresh(reading); err == nil {
+		w.patience = limit / 2
+	} else if reading.Err() != nil {
+		w.patience = min(2*limit, timing.StoreWork)
+	}
+	return moved, err
+}
+
+func (w *Watcher) refresh(ctx context.Context) (moved bool, err error) {
+	if err := w.locate(ctx); err != nil {
+		return false, err
 	}
 	top, err := ledger.Top(ctx, w.Store)
 	if err != nil {
 		return false, err
 	}
-	if moved = w.entry == nil || top != w.entry.Number; moved {
+	if moved = w.entry == nil || top != w.entry.Number; moved || w.entry == w.outline { // a claim needs the roster
 		entry, err := ledger.ReadEntry(ctx, w.Store, top)
 		if errors.Is(err, ledger.ErrDamaged) {
 			return false, fmt.Errorf("%w: run `kedge recover` to go on from the entry before", err)
 		} else if err != nil {
 			return false, err
 		}
-		// A log that `kedge recover` has rebuilt counts its entries anew, under a later epoch.
-		if top < w.entry.GetNumber() && entry.Epoch <= w.entry.Epoch {
-			return false, fmt.Errorf("the store log went back from entry %d to %d: if the store was replaced, restart the agents", w.entry.Number, top)
-		}
-		if len(w.Identity) > 0 && len(entry.Identity) > 0 && !bytes.Equal(w.Identity, entry.Identity) {
-			return false, errcode.New(errcode.Denied, "%w by another job: %s is now another job's store; put this job's back, or give its new place, and start the agents again",
-				ErrNotOurs, w.location)
+		if err := w.checkFollows(entry); err != nil {
+			return false, err
 		}
 		if w.Admitted != nil {
 			if err := w.Admitted(ctx); err != nil {
@@ -211,7 +225,30 @@ func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	moved = moved || !proto.Equal(lease, w.lease)
-	w.lease = lease
-	return moved, nil
+	return w.takeLease(lease) || moved, nil
+}
+
+func (w *Watcher) locate(ctx context.Context) (err error) {
+	if w.location == "" {
+		w.location, err = w.Store.Location(ctx)
+	}
+	return err
+}
+
+// checkFollows fails unless entry is of the log that the agent has been following.
+func (w *Watcher) checkFollows(entry *pb.Ledger) error {
+	// A log that `kedge recover` has rebuilt counts its entries anew, under a later epoch.
+	if entry.Number < w.entry.GetNumber() && entry.Epoch <= w.entry.Epoch {
+		return fmt.Errorf("the store log went back from entry %d to %d: if the store was replaced, restart the agents", w.entry.Number, entry.Number)
+	}
+	if len(w.Identity) > 0 && len(entry.Identity) > 0 && !bytes.Equal(w.Identity, entry.Identity) {
+		return errcode.New(errcode.Denied, "%w by another job: %s is now another job's store; put this job's back, or give its new place, and start the agents again",
+			ErrNotOurs, w.location)
+	}
+	return nil
+}
+
+func (w *Watcher) takeLease(lease *pb.Lease) (moved bool) {
+	moved, w.lease = !proto.Equal(lease, w.lease), lease
+	return moved
 }

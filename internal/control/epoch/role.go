@@ -102,7 +102,7 @@ func (w *Watcher) diedBeforeCommands(ctx context.Context) (dead bool) {
 // claimsAtOnce draws a few of the agents to which the job has just been left. It stands still, and nobody else is about to claim.
 func (w *Watcher) claimsAtOnce() bool {
 	const few = 4
-	return w.entry.Vacant && w.entry.Handover != nil && w.Rand.IntN(max(1, len(w.entry.Roster), int(w.Hello.GetSettings().GetNodes()))) < few
+	return w.entry.Vacant && w.entry.Handover != nil && (w.Chosen || w.Rand.IntN(max(1, len(w.entry.Roster), int(w.Hello.GetSettings().GetNodes()))) < few)
 }
 
 // passTo makes claim an allocation's, and the one that had the job a donor.

@@ -22,7 +22,8 @@ func (w *Watcher) contests() bool {
 func (w *Watcher) firstWrite(ctx context.Context, now time.Time) {
 	const few = 32
 	nodes := int(w.Hello.GetSettings().GetNodes())
-	if !w.contests() || !w.wrote.IsZero() || now.Sub(w.tried) < w.pace().Heartbeat || nodes > few && w.Rand.IntN(nodes) >= few {
+	passes := func() bool { return !w.Chosen && nodes > few && w.Rand.IntN(nodes) >= few }
+	if !w.contests() || !w.wrote.IsZero() || now.Sub(w.tried) < w.pace().Heartbeat || passes() {
 		return
 	}
 	if w.tried, w.unwritable = now, w.probe(ctx); w.unwritable == nil {

@@ -30,6 +30,7 @@ const (
 	News     Kind = "kedge-news-" + protocol     // an empty answer to each; pb.News
 	Commands Kind = "kedge-commands-" + protocol // pb.Command; pb.News, up to one with the answer
 	Renewal  Kind = "kedge-renewal-" + protocol  // pb.Renewal; pb.Renewal
+	Usher    Kind = "kedge-usher-" + protocol    // an empty pb.Sight; pb.Sight, up to one that is not pending
 	// Replaced passes between allocations, so it is the same in every release.
 	Replaced Kind = "kedge-replaced-2" // pb.Replaced; nothing
 )

@@ -25,7 +25,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, serve
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	config = config.Clone()
 	// The first that the other end offers is taken, and every end offers Replaced.
-	config.NextProtos = []string{string(Session), string(Raft), string(News), string(Commands), string(Renewal), string(OldSession), string(OldCommands), string(Replaced)}
+	config.NextProtos = []string{string(Session), string(Raft), string(News), string(Commands), string(Renewal), string(Usher), string(OldSession), string(OldCommands), string(Replaced)}
 	for doorway := mtls.NewDoorway(); ; {
 		raw, err := listener.Accept()
 		if ctx.Err() != nil && err != nil {

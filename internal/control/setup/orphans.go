@@ -29,9 +29,16 @@ func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes map[
 	if err != nil {
 		return err
 	}
-	marked, err := ledger.HasJobMark(ctx, st)
-	if err != nil {
-		return err
+	return CheckOrphansBy(ctx, st, log, origin, homes)
+}
+
+// CheckOrphansBy is CheckOrphans for a caller that has the log's newest entry. It needs no roster.
+func CheckOrphansBy(ctx context.Context, st store.Store, log *pb.Ledger, origin Origin, homes map[string]bool) (err error) {
+	saved := ledger.HasSaved(log)
+	if !saved && len(homes) > 0 {
+		if saved, err = ledger.HasJobMark(ctx, st); err != nil {
+			return err
+		}
 	}
 	const rename = "rename it to store-%s on each node, after moving away any directory of that name; if not, delete it or move it out of --dir"
 	listed := sync.OnceValue(func() (records []*pb.Record) {
@@ -44,7 +51,7 @@ func CheckOrphans(ctx context.Context, st store.Store, origin Origin, homes map[
 	})
 	for _, home := range slices.Sorted(maps.Keys(homes)) {
 		switch theirs := OriginOf(home); {
-		case !marked && !ledger.HasSaved(log):
+		case !saved:
 			if homes[home] && theirs.Location == origin.Location {
 				return errcode.New(errcode.Invalid, "this node has copies for an earlier store at %s, which may be the only ones of that job's last checkpoint. "+
 					"To go on with that job, mount its store or put it back; if it is gone, move the new store away and run `kedge recover --from` on %s. "+

@@ -3,13 +3,17 @@ package agent
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"math/rand/v2"
 	"path/filepath"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/setup"
+	"halyard.example/kedge/internal/control/usher"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/briefing"
@@ -36,7 +40,7 @@ type knownStore struct {
 }
 
 // connect waits for the store, and takes up the bundles that the disk has for it. It also returns the directory for commit records.
-func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
+func (a *Agent) connect(ctx context.Context, guest *usher.Guest) (knownStore, string, error) {
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
 	told := make(chan *briefing.Briefing, 1)
@@ -47,7 +51,7 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 			stop()
 		}
 	}()
-	known, err := a.awaitStore(reading)
+	known, err := a.awaitStore(reading, guest)
 	if err == nil {
 		stop()
 	}
@@ -60,11 +64,12 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 	if err != nil {
 		return known, "", err
 	}
+	guest.Credentials = func(context.Context) (*tls.Config, error) { return known.credentials, nil }
 	records, err := a.mount(known)
 	return known, records, err
 }
 
-func (a *Agent) awaitStore(ctx context.Context) (knownStore, error) {
+func (a *Agent) awaitStore(ctx context.Context, guest *usher.Guest) (knownStore, error) {
 	var warned time.Time
 	warn := func(err error) {
 		if time.Since(warned) > storeWarnInterval {
@@ -72,21 +77,64 @@ func (a *Agent) awaitStore(ctx context.Context) (knownStore, error) {
 			a.Log.Warn("waiting for the store", "error", err)
 		}
 	}
-	for st := (&patientStore{a.store, storeCallTimeout, warn}); ; {
+	st := &patientStore{a.store, storeCallTimeout, warn}
+	if known, err := a.askUsher(ctx, st, guest); !errors.Is(err, usher.ErrTurn) {
+		return known, err
+	}
+	for delay := storeRetryDelay; ; delay = min(2*delay, mostRetryDelay(a.config.Nodes)) {
 		known, err := a.identify(ctx, st)
 		if err == nil {
 			return known, nil
 		}
-		if code := errcode.CodeOf(err); code == errcode.Invalid || code == errcode.Denied || code == errcode.NoRoom || code == errcode.Unsafe {
+		if isRefusal(err) {
 			return known, err
 		}
 		warn(err)
 		select {
-		case <-time.After(storeRetryDelay):
+		case <-time.After(delay/2 + rand.N(delay)):
 		case <-ctx.Done():
 			return known, ctx.Err()
 		}
 	}
+}
+
+// mostRetryDelay keeps all the agents together to about a hundred tries a second.
+func mostRetryDelay(nodes int) time.Duration {
+	return min(storeWarnInterval, max(storeRetryDelay, time.Duration(nodes)*10*time.Millisecond))
+}
+
+// isRefusal reports whether another try would end as this one has.
+func isRefusal(err error) bool {
+	code := errcode.CodeOf(err)
+	return code == errcode.Invalid || code == errcode.Denied || code == errcode.NoRoom || code == errcode.Unsafe
+}
+
+// askUsher is identify for most of a large cluster's agents. The usher has made the checks that come out the same on every node,
+// and its handshake shows that it knows the store by the same location. It fails with usher.ErrTurn if this agent must make them all.
+func (a *Agent) askUsher(ctx context.Context, st store.Store, guest *usher.Guest) (known knownStore, _ error) {
+	var unloaded error
+	guest.Credentials = func(context.Context) (*tls.Config, error) {
+		if known.credentials == nil || unloaded != nil {
+			known.credentials, unloaded = creds.Join(ctx, st)
+		}
+		return known.credentials, unloaded
+	}
+	sight, err := guest.Ask(ctx)
+	for ; err != nil; sight, err = guest.Ask(ctx) {
+		if errors.Is(err, usher.ErrTurn) || isRefusal(err) {
+			return known, usher.ErrTurn
+		} else if !rpc.Sleep(ctx, guest.Rest()) {
+			return known, ctx.Err()
+		}
+	}
+	known.Identity, known.Way = sight.Identity, st.Properties().Way
+	if known.Location, err = st.Location(ctx); err == nil && a.held.Disk != nil {
+		err = setup.CheckOrphansBy(ctx, st, sight.Entry, known.Origin, tier.OtherHomes(a.held.Caps.Dir, known.Name()))
+	}
+	if err != nil && !isRefusal(err) {
+		return known, usher.ErrTurn
+	}
+	return known, err
 }
 
 func (a *Agent) identify(ctx context.Context, st store.Store) (known knownStore, err error) {

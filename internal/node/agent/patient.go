@@ -8,7 +8,7 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// patientStore is for an agent's start, when thousands of others slow the store down. Each call has a time limit of its own, and one
+// patientStore is for an agent's start, when thousands of others slow the store down. Each call has a limit of its own on the store's silence, and one
 // that runs out is made again with twice as long. So no slow call costs the answers to those before it. It serves one goroutine.
 type patientStore struct {
 	store.Store
@@ -18,7 +18,7 @@ type patientStore struct {
 
 func (s *patientStore) insist(ctx context.Context, call func(context.Context) error) error {
 	for {
-		limited, cancel := context.WithTimeout(ctx, s.limit)
+		limited, cancel := store.WhileMoving(ctx, s.limit)
 		err := call(limited)
 		ranOut := err != nil && limited.Err() != nil && ctx.Err() == nil
 		if cancel(); !ranOut {

@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/control/cluster"
 	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/usher"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/transfer"
 	"halyard.example/kedge/internal/store"
@@ -63,7 +64,10 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	if err != nil {
 		return err
 	}
-	known, records, err := a.connect(a.Life)
+	hello := c.hello(c.advertised(control), transfer.Join(addresses))
+	guest := &usher.Guest{Store: a.store, Hello: hello}
+	defer guest.Leave()
+	known, records, err := a.connect(a.Life, guest)
 	if err != nil {
 		return err
 	}
@@ -73,7 +77,6 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	peers.Wire, peers.Need = c.Wire, a.held.Pool.Need
 	defer peers.Close()
 	a.saver.Peers, a.sources.Peers = peers, peers
-	hello := c.hello(c.advertised(control), transfer.Join(addresses))
 	membership, refuse := context.WithCancelCause(a.Life)
 	defer refuse(nil)
 	if hello.DiskSite, err = a.disk.begin(records, refuse); err != nil {
@@ -96,7 +99,7 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	}()
 	a.Log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory,
 		"wire", c.Wire.String(), "cipher", mtls.Cipher())
-	err = join(membership, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Identity: known.Identity, View: known.view,
+	err = join(membership, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Identity: known.Identity, View: known.view, Guest: guest,
 		Compare: a.saver.Habits.Compare, Widen: a.Sched.Widen, TakeOver: c.TakeOver, Dir: records, Log: a.Log}, a)
 	if membership.Err() != nil && a.Life.Err() == nil {
 		return context.Cause(membership)
