@@ -101,6 +101,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Whole state in every message, and a leader that does no I/O](control-protocol.md) | **Partly.** Long lists now go as changes: [only-what-has-changed](only-what-has-changed.md). |
 | [Sending and working out only what has changed](only-what-has-changed.md) | Stands |
 | [Epochs, the store log, and never trusting a clock](epochs.md) | **Partly.** An epoch's number now follows the clock: [epochs-and-the-clock](epochs-and-the-clock.md). |
+| [A crowd at the store](a-crowd-at-the-store.md) | Yes. |
 | [Epochs and the clock](epochs-and-the-clock.md) | Stands |
 | [Who keeps the lease](who-keeps-the-lease.md) | Stands |
 | [Membership by a quorum of disks](quorum-of-disks.md) | Stands |
