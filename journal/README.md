@@ -101,7 +101,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Whole state in every message, and a leader that does no I/O](control-protocol.md) | **Partly.** Long lists now go as changes: [only-what-has-changed](only-what-has-changed.md). |
 | [Sending and working out only what has changed](only-what-has-changed.md) | Stands |
 | [Epochs, the store log, and never trusting a clock](epochs.md) | **Partly.** An epoch's number now follows the clock: [epochs-and-the-clock](epochs-and-the-clock.md). |
-| [A crowd at the store](a-crowd-at-the-store.md) | Yes. |
+| [A crowd at the store](a-crowd-at-the-store.md) | Stands |
 | [Epochs and the clock](epochs-and-the-clock.md) | Stands |
 | [Who keeps the lease](who-keeps-the-lease.md) | Stands |
 | [Membership by a quorum of disks](quorum-of-disks.md) | Stands |
@@ -159,6 +159,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A test store that speaks S3](a-test-store-that-speaks-s3.md) | Stands |
 | [A limit on a request's silence](silent-requests.md) | Stands |
 | [How many nodes use the store at once](drain-slots.md) | **Partly.** The stripes have gone: [the-stores-rate](the-stores-rate.md). |
+| [A store with several gateways](gateways.md) | Stands |
 | [The store's rate, and what a drain costs](the-stores-rate.md) | Stands |
 | [Only `kedge init` makes a store](making-a-store.md) | Stands |
 | [Credentials that a purge deletes](purged-credentials.md) | **Partly.** The identity no longer comes from the credentials: [store-identity](store-identity.md). |

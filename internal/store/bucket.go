@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -69,8 +71,9 @@ func (b *bucket) Properties() Properties {
 		b.seen.Store(true)
 		b.used.Store(true)
 	}
+	address := sha256.Sum256([]byte(b.client.EndpointURL().Host))
 	return Properties{
-		KeyFile: b.keyFile, Uploads: b, Beside: b.beside, ExpectUsed: expectUsed, Way: b.way, AtOnce: callsAtOnce,
+		KeyFile: b.keyFile, Uploads: b, Beside: b.beside, ExpectUsed: expectUsed, Way: b.way, Gateway: binary.BigEndian.Uint64(address[:]), AtOnce: callsAtOnce,
 		Exclusive: "make a conditional write", Otherwise: useAnotherServer,
 	}
 }

@@ -15,10 +15,10 @@ const (
 	// S3 takes up to maxParts parts, all but the last of 5 MiB or more.
 	maxParts       = 10_000
 	leastPartBytes = 3 * blockBytes
-	// Their sockets hold what the store takes between two beats.
-	partsAtOnce = 8
+	// MostParts of a file are under way at once. Their sockets hold what the store takes between two beats.
+	MostParts = 8
 	// Parts that begin together end together. If all did, the store would idle until the next beat.
-	partsInBeat = partsAtOnce / 2
+	partsInBeat = MostParts / 2
 )
 
 // partSink cuts a file into parts, and sends several at once from the writer's own memory.
@@ -95,7 +95,7 @@ func (s *partSink) update(change func()) {
 		s.taken, s.underWay = s.taken+s.underWay[0].length, s.underWay[1:]
 	}
 	s.pieces = slices.DeleteFunc(s.pieces, func(p piece) bool { return p.end() <= s.taken })
-	for s.err == nil && len(s.underWay) < partsAtOnce && (s.fresh < partsInBeat || !s.tended) {
+	for s.err == nil && s.hasRoom() && (s.fresh < partsInBeat || !s.tended) {
 		p := &part{sink: s, number: s.begun + 1, offset: int64(s.begun) * s.partBytes, length: s.partBytes}
 		if s.size >= 0 {
 			p.length = min(p.length, s.size-p.offset)
@@ -121,6 +121,27 @@ func (s *partSink) update(change func()) {
 			s.update(func() { p.confirmed, s.err = err == nil, cmp.Or(s.err, err) })
 		})
 	}
+}
+
+type partLimit struct{}
+
+// WithParts returns a context in which a write to a bucket has at most limit parts under way, unless that is 0. It may change at any time.
+func WithParts(ctx context.Context, limit *atomic.Uint32) context.Context {
+	return context.WithValue(ctx, partLimit{}, limit)
+}
+
+// hasRoom reports whether another part may begin.
+func (s *partSink) hasRoom() bool {
+	left := uint32(MostParts)
+	if limit, set := s.ctx.Value(partLimit{}).(*atomic.Uint32); set {
+		left = cmp.Or(limit.Load(), left)
+	}
+	for _, p := range s.underWay {
+		if !p.confirmed && left > 0 {
+			left--
+		}
+	}
+	return left > 0 && len(s.underWay) < MostParts
 }
 
 func (s *partSink) Progress() (Progress, error) {

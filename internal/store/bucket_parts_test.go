@@ -45,10 +45,10 @@ func TestPartsDoNotAllBeginInOneBeat(t *testing.T) {
 	})
 	sink.tended = true
 	data := make([]byte, leastPartBytes)
-	for i := range int64(partsAtOnce + 1) {
+	for i := range int64(MostParts + 1) {
 		sink.Add(data, i*leastPartBytes)
 	}
-	for _, begun := range []int{partsAtOnce / 2, partsAtOnce, partsAtOnce} {
+	for _, begun := range []int{MostParts / 2, MostParts, MostParts} {
 		require.Equal(t, begun, sink.begun)
 		_, err := sink.Progress()
 		require.NoError(t, err)

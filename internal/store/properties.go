@@ -21,6 +21,8 @@ type Properties struct {
 	ExpectUsed func()
 	// Way has no secret, and lets OpenByWay reach the store from another environment. It is empty if the Location will do.
 	Way string
+	// Gateway is the same for all who reach the store at the same address. It is 0 if there is none.
+	Gateway uint64
 	// AtOnce is how many calls Each makes side by side. With 0 it makes them in order, on its own goroutine.
 	AtOnce int
 	// Exclusive names what Create does, after the words "a store must be able to".

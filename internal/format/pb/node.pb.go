@@ -210,6 +210,7 @@ type Hello struct {
 	Disk           uint64                 `protobuf:"fixed64,12,opt,name=disk,proto3" json:"disk,omitempty"`                           // random, and the same for as long as the node keeps what it was told to
 	DiskSite       *DiskSite              `protobuf:"bytes,13,opt,name=disk_site,json=diskSite,proto3" json:"disk_site,omitempty"`
 	Within         []string               `protobuf:"bytes,240,rep,name=within,proto3" json:"within,omitempty"`      // the wider domains around its own, from the widest down
+	Gateway        uint64                 `protobuf:"fixed64,260,opt,name=gateway,proto3" json:"gateway,omitempty"`  // the same for nodes that reach the store at the same address
 	Tethered       bool                   `protobuf:"varint,170,opt,name=tethered,proto3" json:"tethered,omitempty"` // it ends with the `kedge run` that started it
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -341,6 +342,13 @@ func (x *Hello) GetWithin() []string {
 		return x.Within
 	}
 	return nil
+}
+
+func (x *Hello) GetGateway() uint64 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
 }
 
 func (x *Hello) GetTethered() bool {
@@ -3007,6 +3015,7 @@ type Task struct {
 	StoreKey      string                 `protobuf:"bytes,4,opt,name=store_key,json=storeKey,proto3" json:"store_key,omitempty"`
 	BytesPerS     int64                  `protobuf:"varint,5,opt,name=bytes_per_s,json=bytesPerS,proto3" json:"bytes_per_s,omitempty"` // 0: no cap; may change while the task runs
 	Ranks         []*Span                `protobuf:"bytes,6,rep,name=ranks,proto3" json:"ranks,omitempty"`
+	Requests      uint32                 `protobuf:"varint,260,opt,name=requests,proto3" json:"requests,omitempty"`                     // DRAIN: the most that it may have under way at a bucket; may change while the task runs
 	FromOthers    bool                   `protobuf:"varint,7,opt,name=from_others,json=fromOthers,proto3" json:"from_others,omitempty"` // STAGE with no ranks: leave this node's own copy out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3082,6 +3091,13 @@ func (x *Task) GetRanks() []*Span {
 		return x.Ranks
 	}
 	return nil
+}
+
+func (x *Task) GetRequests() uint32 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
 }
 
 func (x *Task) GetFromOthers() bool {
@@ -3204,7 +3220,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\xcd\x03\n" +
+	"node.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\xe8\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12 \n" +
@@ -3223,7 +3239,8 @@ const file_node_proto_rawDesc = "" +
 	"plain_wire\x18\v \x01(\bR\tplainWire\x12\x12\n" +
 	"\x04disk\x18\f \x01(\x06R\x04disk\x12,\n" +
 	"\tdisk_site\x18\r \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\x12\x17\n" +
-	"\x06within\x18\xf0\x01 \x03(\tR\x06within\x12\x1b\n" +
+	"\x06within\x18\xf0\x01 \x03(\tR\x06within\x12\x19\n" +
+	"\agateway\x18\x84\x02 \x01(\x06R\agateway\x12\x1b\n" +
 	"\btethered\x18\xaa\x01 \x01(\bR\btethered\"H\n" +
 	"\bDiskSite\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
@@ -3502,14 +3519,15 @@ const file_node_proto_rawDesc = "" +
 	"\x06bundle\x18\x01 \x01(\v2\r.kedge.BundleR\x06bundle\x12%\n" +
 	"\aholders\x18\x02 \x03(\v2\v.kedge.PeerR\aholders\x12\x1b\n" +
 	"\tstore_key\x18\x03 \x01(\tR\bstoreKey\x12&\n" +
-	"\acachers\x18\xd2\x01 \x03(\v2\v.kedge.PeerR\acachers\"\xbf\x02\n" +
+	"\acachers\x18\xd2\x01 \x03(\v2\v.kedge.PeerR\acachers\"\xdc\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x10.kedge.Task.KindR\x04kind\x12%\n" +
 	"\x06source\x18\x03 \x01(\v2\r.kedge.SourceR\x06source\x12\x1b\n" +
 	"\tstore_key\x18\x04 \x01(\tR\bstoreKey\x12\x1e\n" +
 	"\vbytes_per_s\x18\x05 \x01(\x03R\tbytesPerS\x12!\n" +
-	"\x05ranks\x18\x06 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x1f\n" +
+	"\x05ranks\x18\x06 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x1b\n" +
+	"\brequests\x18\x84\x02 \x01(\rR\brequests\x12\x1f\n" +
 	"\vfrom_others\x18\a \x01(\bR\n" +
 	"fromOthers\"Y\n" +
 	"\x04Kind\x12\x14\n" +

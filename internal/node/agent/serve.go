@@ -65,6 +65,7 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 		return err
 	}
 	hello := c.hello(c.advertised(control), transfer.Join(addresses))
+	hello.Gateway = a.store.Properties().Gateway
 	guest := &usher.Guest{Store: a.store, Hello: hello}
 	defer guest.Leave()
 	known, records, err := a.connect(a.Life, guest)

@@ -73,7 +73,7 @@ func (m *meteredRead) Close() error {
 const (
 	// allStreams is what a node's streams from the store each take a share of.
 	allStreams = 1 << 20
-	// A node may always have leastStreams.
+	// A node always has room for leastStreams.
 	leastStreams = 2
 	// A stream is cut only into runs of so many chunks, since each costs a request and its own buffers.
 	shortestRun, longestRun = 4, 64
@@ -85,7 +85,7 @@ func (r *Reader) streams(length int64) int {
 	allowed := int64(r.src.Orders.StoreReads)
 	r.src.Unlock()
 	room := int64(r.src.Sched.Need(r.Bundle.Bytes).Reads()) * bundle.ChunkBytes / 2
-	return int(max(leastStreams, min(allowed, room/max(1, min(length, bundle.ChunkBytes)))))
+	return int(min(cmp.Or(allowed, leastStreams), max(leastStreams, room/max(1, min(length, bundle.ChunkBytes)))))
 }
 
 // runs sorts chunks into lists that lie end to end in the file, of up to longest each.

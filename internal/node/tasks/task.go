@@ -23,7 +23,8 @@ type task struct {
 	order   *pb.Task // the latest
 	cancel  context.CancelFunc
 	reader  *restore.Reader
-	rate    atomic.Int64 // of a drain; 0 is no cap
+	rate    atomic.Int64  // of a drain; 0 is no cap
+	parts   atomic.Uint32 // likewise
 	read    restore.Tally
 	drained atomic.Int64 // of the bundle's bytes
 	stored  atomic.Int64
@@ -50,6 +51,7 @@ func (set *Set) Obey() {
 		}
 		t.order = o
 		t.rate.Store(o.BytesPerS)
+		t.parts.Store(o.Requests)
 		if fresh {
 			t.start()
 		}

@@ -26,11 +26,7 @@ func (w *Work) drainBundles(k *pb.Checkpoint) {
 			}
 		}
 	}
-	for _, position := range w.drainOrder(k) {
-		if !k.Written[position] && w.tasks.SlotFree() && len(running[position]) == 0 && (position > 0 || w.mayDrainFirst(k)) {
-			w.drainBundle(k, position, nil)
-		}
-	}
+	w.beginBundles(k, running)
 	// A hedge spends the store's bandwidth twice, so it gets only a slot that nothing else can use, or else that of the stream which lags.
 	for _, t := range slices.Clone(w.tasks.All()) {
 		rivals := running[t.Position]
@@ -45,7 +41,44 @@ func (w *Work) drainBundles(k *pb.Checkpoint) {
 			w.drainBundle(k, t.Position, rivals)
 		}
 	}
-	w.tasks.ShareRateCap()
+	w.tasks.ShareOut()
+}
+
+// beginBundles fills the free slots. A gateway that has none of its own nodes' bundles left takes those of which they are the other holder.
+func (w *Work) beginBundles(k *pb.Checkpoint, running map[int][]*tasks.Task) {
+	begun := map[int]bool{}
+	fill := func(pick func(*pb.Bundle) *fleet.Node) {
+		for _, position := range w.drainOrder(k) {
+			waits := !k.Written[position] && w.tasks.SlotFree() && len(running[position]) == 0 && !begun[position]
+			if !waits || position == 0 && !w.mayDrainFirst(k) {
+				continue
+			}
+			if n := pick(k.Record.Bundles[position]); n != nil {
+				begun[position] = true
+				w.startDrain(k, position, n)
+			}
+		}
+	}
+	levels := w.tasks.Levels()
+	for _, level := range levels {
+		fill(func(b *pb.Bundle) *fleet.Node {
+			if n := w.writer(k, b, nil); n != nil && w.tasks.GatewayFree(n, level) {
+				return n
+			}
+			return nil
+		})
+	}
+	if len(levels) == 1 {
+		return
+	}
+	fill(func(b *pb.Bundle) *fleet.Node {
+		for _, h := range w.copies.OwnHolders(b) {
+			if n := h.Node; w.tasks.GatewayFree(n, levels[0]) && n.ShouldDrain() && w.tasks.Rested(n, pb.Task_DRAIN, 1) && !w.failedLately(n) {
+				return n
+			}
+		}
+		return nil
+	})
 }
 
 // drainOrder returns the positions by their bundles' IDs, which are random. In the
@@ -63,13 +96,21 @@ func (w *Work) drainOrder(k *pb.Checkpoint) []int {
 
 // drainBundle orders a holder that is not already at it to write one bundle.
 func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task) {
-	n := w.drainer(k, k.Record.Bundles[position], rivals)
-	if k.SingleCopy() && (len(rivals) > 0 || n != nil && w.failedLately(n)) || n != nil && w.holdersRefused(k.Record.Bundles[position]) {
-		n = w.relay(k.Record.Bundles[position], n, rivals)
+	if n := w.writer(k, k.Record.Bundles[position], rivals); n != nil {
+		w.startDrain(k, position, n)
 	}
-	if n == nil {
-		return
+}
+
+// writer returns the node that should write b, or nil.
+func (w *Work) writer(k *pb.Checkpoint, b *pb.Bundle, rivals []*tasks.Task) *fleet.Node {
+	n := w.drainer(k, b, rivals)
+	if k.SingleCopy() && (len(rivals) > 0 || n != nil && w.failedLately(n)) || n != nil && w.holdersRefused(b) {
+		return w.relay(b, n, rivals)
 	}
+	return n
+}
+
+func (w *Work) startDrain(k *pb.Checkpoint, position int, n *fleet.Node) {
 	t := &tasks.Task{Kind: pb.Task_DRAIN, Node: n, Checkpoint: k, Position: position}
 	t.Finish = func(report *pb.TaskReport) {
 		switch {

@@ -150,7 +150,7 @@ func (w *Work) rewrite(k *pb.Checkpoint) {
 			w.rewriteBundle(n, k, position)
 		}
 	}
-	if w.tasks.ShareRateCap(); k.InStore() && !w.copies.Whole(k) && w.cat.Recalled && w.fleet.Gathered() {
+	if w.tasks.ShareOut(); k.InStore() && !w.copies.Whole(k) && w.cat.Recalled && w.fleet.Gathered() {
 		w.inspector.Searching([]*pb.Checkpoint{k}, w.copies.Flawed())
 	}
 }

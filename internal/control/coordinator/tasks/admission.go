@@ -8,6 +8,7 @@ import (
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
 )
 
 // A node that reads the store may have so many requests under way. The slots that nobody wants go to make that more.
@@ -19,7 +20,7 @@ func (ts *Tasks) SlotFree() bool { return ts.readers == 0 && ts.slots.busy < ts.
 // useSlot counts a task in or out.
 func (ts *Tasks) useSlot(t *Task, change int) {
 	if t.usesSlot() {
-		ts.slots.busy += change
+		ts.slots.use(t.gateway, change)
 	}
 }
 
@@ -32,8 +33,24 @@ func (ts *Tasks) GrantStore(beaten bool, restoring func() bool) {
 		window = 4*ts.fleet.Pace().Lag - ts.fleet.Pace().Heartbeat/2
 	}
 	ts.slots.step(ts.term.Now(), window)
-	turns, reads := ts.turns, ts.readsEach()
-	turns.step(ts.term.Now(), window)
+	ts.turns.step(ts.term.Now(), window)
+	if heard := ts.fleet.Heard(); beaten || len(heard) != ts.gateways.all {
+		ts.gateways = countGateways(heard)
+		ts.slots.beginAt(ts.gateways.firstSlots())
+		ts.turns.beginAt(ts.gateways.firstSlots())
+	}
+	ts.grantTurns()
+	if ts.readers > 0 && restoring() {
+		for _, t := range ts.tasks {
+			if t.Kind == pb.Task_DRAIN && !loadOf(t.Node).granted {
+				ts.End(t, nil)
+			}
+		}
+	}
+}
+
+func (ts *Tasks) grantTurns() {
+	turns := ts.turns
 	var waiting, granted []*fleet.Node
 	for _, n := range ts.fleet.Heard() {
 		switch wants, l := n.Up().Report.GetWantsStore(), loadOf(n); {
@@ -47,33 +64,30 @@ func (ts *Tasks) GrantStore(beaten bool, restoring func() bool) {
 			n.Touch()
 		}
 	}
-	ts.readers, turns.busy = len(granted)+len(waiting), len(granted)
-	if ts.readsEach() != reads {
-		for _, n := range granted {
-			n.Touch()
-		}
+	ts.readers, turns.busy = len(granted)+len(waiting), 0
+	clear(turns.busyAt)
+	for _, n := range granted {
+		turns.use(gatewayOf(n), 1)
 	}
-	if free := min(len(waiting), turns.limit()-turns.busy); free > 0 {
+	if turns.busy < turns.limit() {
 		// Neighbours by name share a rack's uplink, so turns go by a random number.
 		slices.SortStableFunc(waiting, func(a, b *fleet.Node) int { return cmp.Compare(a.Hello().Incarnation, b.Hello().Incarnation) })
-		for _, n := range waiting[:free] {
-			l := loadOf(n)
-			l.granted, l.grantedAt, l.read = true, ts.term.Now(), 0
-			n.Touch()
-		}
-		turns.busy += free
 	}
-	if ts.readers > 0 && restoring() {
-		for _, t := range ts.tasks {
-			if t.Kind == pb.Task_DRAIN && !loadOf(t.Node).granted {
-				ts.End(t, nil)
+	for _, level := range ts.Levels() {
+		for _, n := range waiting {
+			if l := loadOf(n); turns.busy < turns.limit() && !l.granted && ts.gateways.hasRoom(turns, gatewayOf(n), level) {
+				l.granted, l.grantedAt, l.read, l.reads = true, ts.term.Now(), 0, 0
+				granted = append(granted, n)
+				turns.use(gatewayOf(n), 1)
 			}
 		}
 	}
-}
-
-func (ts *Tasks) readsEach() int {
-	return min(mostReads, usualReads*max(1, ts.turns.limit()/max(1, ts.readers)))
+	for _, n := range granted {
+		if reads := ts.gateways.requests(turns, gatewayOf(n), usualReads, mostReads); reads != loadOf(n).reads {
+			loadOf(n).reads = reads
+			n.Touch()
+		}
+	}
 }
 
 // StoreReads returns how many requests n may have under way.
@@ -81,7 +95,7 @@ func (ts *Tasks) StoreReads(n *fleet.Node) uint32 {
 	if !ts.IsGranted(n) {
 		return 0
 	}
-	return uint32(ts.readsEach())
+	return uint32(loadOf(n).reads)
 }
 
 // CountStoreUse takes in the bytes that a node has moved.
@@ -111,8 +125,14 @@ func (ts *Tasks) ShedDrains() {
 	}
 }
 
-// ShareRateCap splits the job's cap evenly among the drain tasks.
-func (ts *Tasks) ShareRateCap() {
+// ShareOut splits the job's cap on their rate evenly among the drain tasks, and each gateway's requests among its own.
+func (ts *Tasks) ShareOut() {
+	for _, t := range ts.tasks {
+		if requests := ts.gateways.requests(ts.slots, t.gateway, store.MostParts, store.MostParts); t.Kind == pb.Task_DRAIN && requests != t.requests {
+			t.requests = requests
+			t.Node.Touch()
+		}
+	}
 	limit := ts.term.Settings().DrainBytesPerS
 	if share := max(1, limit/int64(max(ts.slots.busy, 1))); limit > 0 && share != ts.rateCap {
 		ts.rateCap = share

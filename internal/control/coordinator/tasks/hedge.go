@@ -27,7 +27,7 @@ func (t *Task) rateOf(bytes int64, now time.Time) float64 {
 	return float64(bytes) / max(now.Sub(t.started), time.Millisecond).Seconds()
 }
 
-// Lagging reports whether a fresh start elsewhere would clearly beat t. If every stream beside t is as slow,
+// Lagging reports whether a fresh start elsewhere would clearly beat t. If most streams beside t are as slow,
 // it is the store that has slowed, and a hedge would only halve their rate. A stream shows no progress while it is younger than unheard.
 func (s *Streams) Lagging(t *Task, tasks []*Task, now time.Time, unheard time.Duration) bool {
 	if len(s.rates) == 0 {
@@ -39,12 +39,15 @@ func (s *Streams) Lagging(t *Task, tasks []*Task, now time.Time, unheard time.Du
 		fresh := size / rate
 		return (age-unheard).Seconds() >= fresh/4 && (left > hedgeGain*fresh || age.Seconds() > hedgeGain*hedgeGain*fresh+1)
 	}
-	if !beatenAt(slices.Sorted(slices.Values(s.rates))[len(s.rates)/2]) {
+	if !beatenAt(median(s.rates)) {
 		return false
 	}
 	beside := s.ratesBeside(t, tasks, now)
-	return len(beside) == 0 || beatenAt(slices.Max(beside))
+	return len(beside) == 0 || beatenAt(median(beside))
 }
+
+// median returns the higher of two middle ones.
+func median(rates []float64) float64 { return slices.Sorted(slices.Values(rates))[len(rates)/2] }
 
 // ratesBeside returns the rates of the streams that have ended since t began, and of other nodes' that still run.
 func (s *Streams) ratesBeside(t *Task, tasks []*Task, now time.Time) (rates []float64) {

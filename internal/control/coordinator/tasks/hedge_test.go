@@ -24,6 +24,7 @@ func TestASlowStreamIsHedgedUnlessTheStoreItselfHasSlowed(t *testing.T) {
 		"alone":                               {hedge: true},
 		"beside one that is as slow":          {others: []*Task{stream(20*time.Second, 220)}},
 		"beside one that is fast":             {others: []*Task{stream(20*time.Second, 220), stream(5*time.Second, 500)}, hedge: true},
+		"beside a fast one among slow ones":   {others: []*Task{stream(20*time.Second, 220), stream(20*time.Second, 180), stream(5*time.Second, 500)}},
 		"beside one that has not reported":    {others: []*Task{stream(20*time.Second, 0)}},
 		"one of two that the rest has passed": {others: []*Task{stream(20*time.Second, 220)}, oneEndedFast: true, hedge: true},
 	} {

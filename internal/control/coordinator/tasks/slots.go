@@ -3,6 +3,7 @@ package tasks
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -22,8 +23,9 @@ const (
 // slots finds how many streams the store likes. It keeps a running mean of the throughput
 // on each rung of a ladder, and stays on the best between looks at its neighbours.
 type slots struct {
-	fixed int // 0 to measure
-	busy  int
+	fixed  int // 0 to measure
+	busy   int
+	busyAt map[uint64]int // by gateway
 
 	rates       []float64 // by rung; 0 until it is tried
 	rung, best  int
@@ -46,12 +48,26 @@ type sample struct {
 func (s sample) rate() float64 { return float64(s.bytes) / max(s.time, time.Millisecond).Seconds() }
 
 func newSlots(fixed int) *slots {
-	s := &slots{fixed: fixed, rest: leastRest}
-	for slotsOn(s.best) < firstSlots {
+	s := &slots{fixed: fixed, rest: leastRest, busyAt: map[uint64]int{}}
+	s.beginAt(firstSlots)
+	return s
+}
+
+// beginAt moves to the lowest rung with so many slots, unless a rung has been judged.
+func (s *slots) beginAt(slots int) {
+	if slices.ContainsFunc(s.rates, func(rate float64) bool { return rate > 0 }) {
+		return
+	}
+	for s.best = 0; slotsOn(s.best) < slots; {
 		s.best++
 	}
 	s.climb(s.best)
-	return s
+}
+
+// use counts a stream in or out.
+func (s *slots) use(gateway uint64, change int) {
+	s.busy += change
+	s.busyAt[gateway] += change
 }
 
 // slotsOn is the ladder: 1, 2, 3, 4, and then half as many again.

@@ -33,6 +33,8 @@ type Task struct {
 	started  time.Time
 	moved    time.Time
 	done     int64
+	gateway  uint64
+	requests int
 	orphaned bool
 	ended    bool
 }
@@ -74,7 +76,8 @@ type Tasks struct {
 	lastTask uint64
 	slots    *slots
 	turns    *slots // for readers
-	readers  int    // nodes that want the store
+	gateways gateways
+	readers  int // nodes that want the store
 	rateCap  int64
 	stalled  map[uint64]time.Duration // by bundle: how long its drains have stood still, in all, after they had begun to write
 }
@@ -98,6 +101,7 @@ func (ts *Tasks) Start(t *Task) {
 	ts.lastTask++
 	t.id, t.started, t.moved, t.orphaned = ts.confirmer.Token(ts.lastTask), ts.term.Now(), ts.term.Now(), !t.Node.Live()
 	ts.tasks, loadOf(t.Node).tasks = append(ts.tasks, t), append(loadOf(t.Node).tasks, t)
+	t.gateway = gatewayOf(t.Node)
 	t.Node.Touch()
 	ts.useSlot(t, 1)
 }
@@ -188,7 +192,7 @@ func (ts *Tasks) Order(t *Task) *pb.Task {
 		order.StoreKey = ledger.BundleKey(t.Checkpoint.Dir, t.Position, t.Bundle().Id)
 	}
 	if t.Kind == pb.Task_DRAIN {
-		order.BytesPerS = ts.rateCap
+		order.BytesPerS, order.Requests = ts.rateCap, uint32(t.requests)
 	}
 	return order
 }
@@ -199,6 +203,7 @@ type load struct {
 	granted   bool // it may read the store
 	grantedAt time.Time
 	read      int64 // since then
+	reads     int   // that it may have under way
 }
 
 func loadOf(n *fleet.Node) *load { return fleet.Notes[load](n) }

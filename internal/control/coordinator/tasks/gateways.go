@@ -1,0 +1,70 @@
+package tasks
+
+import (
+	"math"
+
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+)
+
+// Nodes may reach the store through several gateways, each with a rate and a knee of its own. Streams that are placed
+// blindly pile up on one, which slows it, so that still more pile up. So each gateway gets its share of the slots, by its nodes.
+type gateways struct {
+	nodes map[uint64]int // behind each
+	all   int
+}
+
+// firstSlotsEach is enough that a gateway has work while one stream ends and the next begins.
+const firstSlotsEach = 3
+
+func countGateways(nodes []*fleet.Node) gateways {
+	g := gateways{nodes: map[uint64]int{}, all: len(nodes)}
+	for _, n := range nodes {
+		g.nodes[gatewayOf(n)]++
+	}
+	return g
+}
+
+func gatewayOf(n *fleet.Node) uint64 { return n.Hello().GetGateway() }
+
+// firstSlots is where the search for the best number begins. A gateway on every node says nothing about the store behind them.
+func (g gateways) firstSlots() int { return max(firstSlots, min(firstSlotsEach*len(g.nodes), g.all/2)) }
+
+// share returns one gateway's part of so many slots.
+func (g gateways) share(gateway uint64, slots int) float64 {
+	if len(g.nodes) < 2 {
+		return float64(slots)
+	}
+	return float64(slots*max(1, g.nodes[gateway])) / float64(g.all)
+}
+
+// Level says how a gateway's share is rounded. All are filled to the lower level before any goes above it.
+type Level func(share float64) float64
+
+// Levels returns them in that order.
+func (ts *Tasks) Levels() []Level {
+	if len(ts.gateways.nodes) < 2 {
+		return []Level{math.Ceil}
+	}
+	return []Level{math.Floor, math.Ceil}
+}
+
+// GatewayFree reports whether n's gateway has fewer tasks than its share.
+func (ts *Tasks) GatewayFree(n *fleet.Node, level Level) bool {
+	return ts.gateways.hasRoom(ts.slots, gatewayOf(n), level)
+}
+
+func (g gateways) hasRoom(s *slots, gateway uint64, level Level) bool {
+	return float64(s.busyAt[gateway]) < level(g.share(gateway, s.limit()))
+}
+
+// requests returns how many requests a stream may have under way at a gateway, up to most. A server feels its requests, so one
+// that likes few streams gets one request from each. That keeps it busier than one stream with several, which pauses between two bundles.
+// From firstSlots up each stream has all that it can use. The slots that nobody has go to the others.
+func (g gateways) requests(s *slots, gateway uint64, usual, most int) int {
+	share, each := g.share(gateway, s.limit()), usual
+	if measured := s.fixed == 0 && 4*g.all > 3*s.limit(); measured {
+		const steepness = 3 // so that up to 5 streams have one request each
+		each = max(1, min(usual, int(float64(usual)*math.Pow(share/firstSlots, steepness))))
+	}
+	return min(most, each*max(1, int(share)/max(1, s.busyAt[gateway])))
+}
