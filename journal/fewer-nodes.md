@@ -11,7 +11,7 @@ A checkpoint of blocks has long resumed on any number of ranks, but only when a 
 | Pack the same ranks onto fewer nodes? | No node gets more than the fullest had. | On full nodes two ranks on a core halve the whole job's speed. |
 | Wait for the node first? | For 5 s, in which an agent is started again. | To wait as long as a relaunch takes is the best bound if nodes come and go at random. But a repair takes a day, so that would add 5 minutes to nearly every loss. |
 | Grow by a kill just after a save? | By the stop of `kedge relaunch`. | A kill waits for the next save, counts as a failure, and may leave strays. |
-| Shrink for a node that crashes now and then? | Only for one that fails twice in a row. | Once the ranks are divided anew, a crash cannot be seen to follow its rank. A model's rare bug would shrink the job step by step. |
+| Shrink for a node that crashes now and then? | Only for one that fails twice in a row. | Unlike a swap with a spare, that has a price, and [a model's own bug](bugs/model-bug-shrinks-job.md) must not pay it. |
 
 A launch must save before the job grows, so a node that comes and goes cannot keep it from getting on.
 

@@ -244,7 +244,6 @@ type Blame struct {
 	State         Blame_State            `protobuf:"varint,3,opt,name=state,proto3,enum=kedge.Blame_State" json:"state,omitempty"`
 	Why           string                 `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
 	Slot          int32                  `protobuf:"varint,5,opt,name=slot,proto3" json:"slot,omitempty"`                                    // its place among the nodes with ranks
-	Slots         uint32                 `protobuf:"varint,6,opt,name=slots,proto3" json:"slots,omitempty"`                                  // and their number
 	Strikes       uint32                 `protobuf:"varint,7,opt,name=strikes,proto3" json:"strikes,omitempty"`                              // the failures that began on it
 	SinceUnixMs   int64                  `protobuf:"varint,8,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"` // the first of those
 	LastUnixMs    int64                  `protobuf:"varint,9,opt,name=last_unix_ms,json=lastUnixMs,proto3" json:"last_unix_ms,omitempty"`    // the last; the case expires a fixed time after it
@@ -318,13 +317,6 @@ func (x *Blame) GetSlot() int32 {
 	return 0
 }
 
-func (x *Blame) GetSlots() uint32 {
-	if x != nil {
-		return x.Slots
-	}
-	return 0
-}
-
 func (x *Blame) GetStrikes() uint32 {
 	if x != nil {
 		return x.Strikes
@@ -367,14 +359,13 @@ const file_blame_proto_rawDesc = "" +
 	"\x06denied\x18\x05 \x01(\x02R\x06denied\x12\x16\n" +
 	"\x06paused\x18\t \x01(\x02R\x06paused\x12\x15\n" +
 	"\x06sum_ns\x18\x06 \x01(\x03R\x05sumNs\x12#\n" +
-	"\rfiles_stalled\x18\a \x01(\bR\ffilesStalled\"\x9b\x03\n" +
+	"\rfiles_stalled\x18\a \x01(\bR\ffilesStalled\"\x85\x03\n" +
 	"\x05Blame\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12(\n" +
 	"\x05fault\x18\x02 \x01(\x0e2\x12.kedge.Blame.FaultR\x05fault\x12(\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x12.kedge.Blame.StateR\x05state\x12\x10\n" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x12\x12\n" +
-	"\x04slot\x18\x05 \x01(\x05R\x04slot\x12\x14\n" +
-	"\x05slots\x18\x06 \x01(\rR\x05slots\x12\x18\n" +
+	"\x04slot\x18\x05 \x01(\x05R\x04slot\x12\x18\n" +
 	"\astrikes\x18\a \x01(\rR\astrikes\x12\"\n" +
 	"\rsince_unix_ms\x18\b \x01(\x03R\vsinceUnixMs\x12 \n" +
 	"\flast_unix_ms\x18\t \x01(\x03R\n" +

@@ -135,23 +135,30 @@ func strikesApart(fault pb.Blame_Fault) uint32 {
 
 // likeliest returns the node on which a failure began, or "".
 func (j *Judge) likeliest(f *Failure) string {
-	if last := j.loop.last; last != nil && len(last.Suspects) == 1 && f.allows(last.Suspects[0]) && slices.Contains(j.slots, last.Suspects[0]) {
+	if last := j.loop.last; last != nil && len(last.Suspects) == 1 && f.allows(last.Suspects[0]) && j.keepsRanks(last.Suspects[0]) {
 		return last.Suspects[0]
 	} else if len(f.Suspects) == 0 {
 		return ""
 	}
-	if i := slices.IndexFunc(f.Suspects, func(node string) bool { return slices.Contains(j.loop.struck, node) }); i >= 0 {
+	if i := slices.IndexFunc(f.Suspects, func(node string) bool { return slices.Contains(j.loop.struck, node) && j.keepsRanks(node) }); i >= 0 {
 		return f.Suspects[i]
 	}
 	return f.Suspects[0]
 }
 
-// heirOf returns the node that now has an evicted one's ranks, or "" if the ranks are divided in another way.
+// keepsRanks reports whether a node has the slot in which it was last struck.
+func (j *Judge) keepsRanks(node string) bool {
+	d := j.cases[node]
+	return d != nil && int(d.Slot) == slices.Index(j.slots, node) && d.Slot >= 0
+}
+
+// heirOf returns the node that now has an evicted one's ranks, or "". A job that has shrunk has as many
+// ranks on each node as before, so a slot keeps their numbers, and its last has taken the far end of the grid.
 func (j *Judge) heirOf(d *dossier) string {
-	if int(d.Slots) != len(j.slots) || d.Slot < 0 || int(d.Slot) >= len(j.slots) {
+	if d.Slot < 0 || len(j.slots) == 0 {
 		return ""
 	}
-	return j.slots[d.Slot]
+	return j.slots[min(int(d.Slot), len(j.slots)-1)]
 }
 
 func (j *Judge) acquit(now time.Time, d *dossier, heir string) {
@@ -198,6 +205,10 @@ func (j *Judge) GotOn(now time.Time) {
 	}
 	proven := slices.DeleteFunc(j.trials(isFailure), func(d *dossier) bool { return d.Doubtful || now.Before(d.provenAt) })
 	j.conclude(proven, pb.Blame_BLAMED, "the job gets on without it")
+	disproven := slices.DeleteFunc(j.sorted(), func(d *dossier) bool {
+		return d.State != pb.Blame_ON_TRIAL || !d.Doubtful || !slices.Contains(j.slots, d.Node)
+	})
+	j.conclude(disproven, pb.Blame_CLEARED, "the job gets on with it")
 }
 
 // Forgiven returns how many of the failures since the job last got on are put down to evicted nodes.
@@ -218,7 +229,18 @@ func (j *Judge) Stranded() string {
 	return j.loop.stranded.Node
 }
 
-// EvictStranded evicts that node all the same, for a job that will go on with fewer nodes, or in another allocation.
+// ShrinkFor evicts that node from a job that can go on with fewer, unless its ranks have failed elsewhere too and the job has more tries.
+// That has a price, so the case stays in doubt until the node has had ranks again, and failed again.
+func (j *Judge) ShrinkFor(lastTry bool) {
+	d := j.loop.stranded
+	if j.excused[int(d.Slot)] == nil || lastTry {
+		d.Doubtful = d.Doubtful || !IsEvicted(d.Blame)
+		j.EvictStranded()
+		d.provenAt = time.Time{}
+	}
+}
+
+// EvictStranded evicts that node all the same, for a job that will go on in another allocation.
 func (j *Judge) EvictStranded() {
 	d := j.loop.stranded
 	j.loop.tried, j.loop.stranded = append(j.loop.tried, int(d.Slot)), nil

@@ -107,9 +107,6 @@ func (j *Judge) Verdicts() (news []Verdict) {
 
 // Launched takes in the nodes of a launch.
 func (j *Judge) Launched(slots []string) {
-	if len(slots) != len(j.slots) {
-		j.excused = map[int]*pause{}
-	}
 	j.slots = slices.Clone(slots)
 	j.pace.restart()
 }
@@ -137,7 +134,7 @@ func (j *Judge) trials(of func(pb.Blame_Fault) bool) []*dossier {
 // open replaces a node's case.
 func (j *Judge) open(now time.Time, node string, fault pb.Blame_Fault) *dossier {
 	d := &dossier{Blame: &pb.Blame{Node: node, Fault: fault, SinceUnixMs: now.UnixMilli(), LastUnixMs: now.UnixMilli()}}
-	d.Slot, d.Slots = int32(slices.Index(j.slots, node)), uint32(len(j.slots))
+	d.Slot = int32(slices.Index(j.slots, node))
 	j.cases[node] = d
 	return d
 }

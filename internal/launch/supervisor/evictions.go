@@ -98,9 +98,9 @@ func (c *court) recallEvictions() {
 	}
 }
 
-// mayEvict reports whether the job has, or can get, any node besides its slots.
+// mayEvict reports whether the job has, or can get, any node besides its slots, or can shrink.
 func (c *court) mayEvict() bool {
-	return c.seen.Nodes != nil || len(c.layout.pool(facts.ByName(c.seen.Status))) > len(c.layout.slots)
+	return c.seen.Nodes != nil || c.layout.largest > 0 || len(c.layout.pool(facts.ByName(c.seen.Status))) > len(c.layout.slots)
 }
 
 // canReplace reports whether spares that are well could take the slots of all these nodes.

@@ -418,12 +418,47 @@ func TestAHangThatAnExamExplainsDoesNotLengthenTheWaitForTheNext(t *testing.T) {
 
 func TestAJobDoesNotShrinkToAvoidADoubtfulNode(t *testing.T) {
 	w := newWard(0, 1, nil)
-	full := len(w.slots)
-	w.s.sizer.declared = []int{full, full - 1}
-	require.NoError(t, w.s.sizer.begin())
+	full := w.declareSizes(t)
 	w.run(illness{hangs: on("n1", time.Hour)}, 3*time.Hour)
 	require.Equal(t, []string{"n1"}, w.evicted())
 	w.state.Nodes[2].Up, w.state.Nodes[2].DownForMs = false, time.Hour.Milliseconds()
 	w.run(illness{}, 4*time.Hour)
 	require.Len(t, w.slots, full)
+}
+
+// declareSizes lets the job run on any number of nodes, and returns the number that it has.
+func (w *ward) declareSizes(t *testing.T) (full int) {
+	for size := range len(w.slots) {
+		w.s.sizer.declared = append(w.s.sizer.declared, size+1)
+	}
+	w.s.layout.largest = len(w.slots)
+	require.NoError(t, w.s.sizer.begin())
+	return len(w.slots)
+}
+
+func TestARankThatFailsInBurstsCostsAtMostOneNodeOfAJobThatCanShrink(t *testing.T) {
+	for seed := range *wardSeeds {
+		w := newWard(seed, 0, nil)
+		full, bad, crashedIn := w.declareSizes(t), seed%3, 0
+		for hour := range 8 {
+			crashedIn = w.launches + 1
+			w.run(illness{crashes: func(w *ward, slot int) bool { return slot == bad && w.launches <= crashedIn }}, time.Duration(hour+1)*time.Hour)
+			require.GreaterOrEqual(t, len(w.slots), full-1, w.events)
+		}
+		require.Empty(t, w.named("blame"))
+		require.Len(t, w.slots, full)
+	}
+}
+
+func TestANodeForWhichAJobHasShrunkIsTriedOnceMore(t *testing.T) {
+	w := newWard(0, 0, nil)
+	full, bad := w.declareSizes(t), on("n1", time.Hour)
+	w.run(illness{crashes: bad}, 2*time.Hour)
+	require.Equal(t, []int{3, full - 1}, []int{w.launches, len(w.slots)})
+	for hour := range 2 { // other relaunches
+		w.state.Nodes[0].Hello.Incarnation++
+		w.run(illness{crashes: bad}, time.Duration(3+hour)*time.Hour)
+	}
+	require.Equal(t, []int{6, full - 1}, []int{w.launches, len(w.slots)})
+	require.Equal(t, []string{"n1"}, w.named("blame"))
 }

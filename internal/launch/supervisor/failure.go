@@ -149,9 +149,9 @@ func (s *supervisor) fail(cause string, crash bool) {
 	if crash && s.court.accuse(s.evidence().crash(s.failed), !progress) {
 		s.pulse.longest = s.pulse.unhung
 	}
-	// Ranks that are divided anew cannot be followed, so a job shrinks only for a node that it cannot get past.
+	// A job shrinks only for a node that it cannot get past.
 	if crash && !progress && s.court.Stranded() != "" && s.sizer.couldDoWithout(s.Status) {
-		s.court.EvictStranded()
+		s.court.ShrinkFor(s.crashes-s.court.Forgiven() >= s.MaxFailures)
 		s.court.announce()
 	}
 	if s.stop.reason != "" || s.crashes-s.court.Forgiven() < s.MaxFailures && max(s.failures, s.repeats) < nodeFailureFactor*s.MaxFailures {
