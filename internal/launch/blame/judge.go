@@ -161,3 +161,8 @@ func (j *Judge) conclude(nodes []*dossier, state pb.Blame_State, why string) {
 
 // few is the most nodes that can stand out from so many.
 func few(nodes int) int { return max(1, nodes/4) }
+
+// IsOnTrial reports whether a node is evicted, with no verdict yet.
+func (j *Judge) IsOnTrial(node string) bool {
+	return j.cases[node] != nil && j.cases[node].State == pb.Blame_ON_TRIAL
+}

@@ -462,3 +462,19 @@ func TestANodeForWhichAJobHasShrunkIsTriedOnceMore(t *testing.T) {
 	require.Equal(t, []int{6, full - 1}, []int{w.launches, len(w.slots)})
 	require.Equal(t, []string{"n1"}, w.named("blame"))
 }
+
+func TestAJobThatMeetsSuchANodeAtOnceGetsOneMoreAllocation(t *testing.T) {
+	var stored []*pb.Blame
+	for _, want := range []Outcome{Stopped, GaveUp} {
+		w := newWard(0, 1, stored)
+		w.state.Checkpoints = []*pb.CheckpointInfo{{Id: 1, State: pb.StateDurable}}
+		w.s.first = healthtest.Marked(proto.CloneOf(w.state))
+		w.s.before = w.s.first
+		w.s.before.Run = nil
+		w.state.Nodes[2].Up, w.state.Nodes[2].DownForMs = false, time.Hour.Milliseconds()
+		w.look(nil)
+		w.run(illness{crashes: on(w.state.Nodes[len(w.slots)].Hello.Name, 0)}, day) // the only spare
+		require.Equal(t, want, w.result.Outcome, w.events)
+		stored = w.s.History().Blames
+	}
+}

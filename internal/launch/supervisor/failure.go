@@ -165,8 +165,10 @@ func (s *supervisor) fail(cause string, crash bool) {
 		since = "with no checkpoint that it can restore"
 	}
 	loop := fmt.Sprintf("the job failed %s in a row %s", health.Count(max(s.failures, s.repeats), "time"), since)
-	// The next allocation makes a bad node a spare. But a job that has got nowhere here could go round the queue for ever.
-	if node := s.court.Stranded(); node != "" && s.Spares > 0 && facts.Progressed(s.first, s.last) {
+	// The next allocation makes a bad node a spare. A job that has got nowhere here gets that chance once, lest it go round the queue for ever.
+	node := s.court.Stranded()
+	worthAnother := facts.Progressed(s.first, s.last) || facts.Newest(s.last) != nil && !s.court.IsOnTrial(node)
+	if node != "" && s.Spares > 0 && worthAnother {
 		s.court.EvictStranded()
 		s.court.announce()
 		s.end(Result{Outcome: Stopped, Starved: true, Requeue: true, Reason: fmt.Sprintf("%s, beginning on %s, for which no spare is left", loop, node)})
