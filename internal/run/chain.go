@@ -50,7 +50,7 @@ func (c *Config) checkChange() error {
 		return errcode.New(errcode.Invalid, "--chain works only in a Slurm batch job; elsewhere, start the next allocation yourself, with --take-over")
 	case c.ChainAhead < 0 || c.ChainAhead > 0 && !c.Chain:
 		return errcode.New(errcode.Invalid, "--chain-ahead needs --chain, and cannot be negative")
-	case c.Successors < 0 || c.Successors > maxSuccessors || c.Successors > 0 && !c.Chain:
+	case c.Successors < 0 || c.Successors > maxSuccessors, c.Successors > 0 && !c.Chain:
 		return errcode.New(errcode.Invalid, "--successors needs --chain, and takes a number up to %d", maxSuccessors)
 	case c.Chain && c.SameNodes:
 		return errcode.New(errcode.Invalid, "--chain moves the job to other nodes; with --same-nodes, use --requeue")
@@ -140,7 +140,8 @@ func (c *chain) heed(ctx context.Context, d supervisor.Decision, h supervisor.Hi
 			})
 		})
 	}
-	if d.Summon || !c.stocked && c.runner.Successors > 0 && h.Launches > 0 && facts.Progressed(h.Before, h.Last) {
+	early := !c.stocked && c.runner.Successors > 0 && h.Launches > 0 && facts.Progressed(h.Before, h.Last)
+	if d.Summon || early {
 		c.stocked = true
 		c.later(func() { c.stock(ctx, max(c.runner.Successors, 1)) })
 	}
@@ -150,7 +151,7 @@ func (c *chain) heed(ctx context.Context, d supervisor.Decision, h supervisor.Hi
 func (c *chain) stock(ctx context.Context, wanted int) {
 	p := patience(&c.runner.Config, nil)
 	s := c.note(ctx, func(*turns.State) {})
-	if s.Phase == turns.Over || s.Phase != "" && s.Holder.Allocation != c.own.Allocation {
+	if passedOn := s.Phase != "" && s.Holder.Allocation != c.own.Allocation; passedOn || s.Phase == turns.Over {
 		return
 	}
 	waiting, err := slurm.Waiting(c.acting, p, s.Queued)

@@ -52,12 +52,14 @@ func (e ending) event() notify.Event {
 	if e.err != nil {
 		told.Text = e.err.Error()
 	}
-	failed := e.err != nil && (e.launched || !e.asked) || e.Outcome == GaveUp && !e.Ousted && !e.Elsewhere
-	switch unwanted := e.Outcome == Stopped && !e.asked && !e.goesOn; {
-	case !e.launched && (failed || unwanted):
-		told.Kind = notify.CannotStart
-	case failed || unwanted && (e.Starved || e.stranded):
-		told.Kind = notify.GaveUp
+	erred := e.err != nil && (e.launched || !e.asked)
+	gaveUp := e.Outcome == GaveUp && !e.Ousted && !e.Elsewhere
+	unwanted := e.Outcome == Stopped && !e.asked && !e.goesOn
+	switch stuck := unwanted && (e.Starved || e.stranded || !e.launched); {
+	case erred || gaveUp || stuck:
+		if told.Kind = notify.GaveUp; !e.launched {
+			told.Kind = notify.CannotStart
+		}
 	case e.launched && e.Outcome == Finished:
 		told.Kind = notify.Finished
 	}

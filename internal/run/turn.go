@@ -41,10 +41,10 @@ func runInTurn(ctx context.Context, r *runner) (result Result, err error) {
 			return *cmp.Or(unwanted, &Result{}), err
 		}
 		result, err = r.runOnceStoreAnswers(ctx)
-		refused := errcode.CodeOf(err) == errcode.Denied
+		turnedAway := err == nil || errcode.CodeOf(err) == errcode.Denied
 		switch {
 		case ctx.Err() != nil || slices.ContainsFunc(r.signalsSoFar(), isRequest):
-		case c.heir && (err == nil || refused): // the holder may have ended in any way meanwhile
+		case c.heir && turnedAway: // the holder may have ended in any way meanwhile
 			c.say(cmp.Or(result.Reason, "the job was not handed over"))
 			continue
 		case errors.Is(err, errTaken):

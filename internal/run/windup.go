@@ -42,15 +42,18 @@ func (a TetheredAgent) windUp(ctx context.Context, cut bool, lost func() bool) b
 		if !lost() {
 			return false
 		}
-		// The first status may be from just after a pause of the whole job.
-		if abandoned = status == nil && abandoned || isAbandoned(last) && isAbandoned(status); abandoned && !takesLastCheckpoint(status) {
+		if status != nil { // one alone may be from just after a pause of the whole job
+			abandoned = isAbandoned(last) && isAbandoned(status)
+		}
+		if abandoned && !takesLastCheckpoint(status) {
 			process.EndLaunches(a.Launches)
 		}
-		if status != nil || a.Diskless && !storeAnswers(ctx, a.Store) {
+		if cannotTell := status == nil && a.Diskless && !storeAnswers(ctx, a.Store); status != nil || cannotTell {
 			heard = time.Now()
 		}
 		headway.Update(time.Now(), status)
-		if status.GetLeader() == a.Name && !isOpen(draining) && (abandoned || cut && !hasRanks(status)) {
+		over := abandoned || cut && !hasRanks(status)
+		if over && status.GetLeader() == a.Name && !isOpen(draining) {
 			draining = a.drain(ctx, status)
 		}
 		last = status
@@ -62,7 +65,8 @@ func (a TetheredAgent) windUp(ctx context.Context, cut bool, lost func() bool) b
 		leaderless := time.Since(heard) > waits.StillLimit || status == nil && !a.Diskless               // as when the others have left
 		// Nobody is told of a loss until `kedge run` has missed a question.
 		inDoubt := a.Notify != "" && status.GetSupervised() && status.UnsupervisedMs >= asked.Sub(noticed).Milliseconds()
-		if stuck || leaderless || !inDoubt && a.canBeSpared(ctx, status) {
+		spared := !stuck && !leaderless && !inDoubt && a.canBeSpared(ctx, status)
+		if stuck || leaderless || spared {
 			if status != nil && !status.Supervised { // ranks that have yet to open Kedge are not counted
 				process.EndLaunches(a.Launches)
 				a.tell(status)
@@ -139,9 +143,10 @@ func awaitWindUp(ctx context.Context, r *runner) bool {
 	var headway facts.Headway
 	for began, heard, told := time.Now(), time.Now(), false; len(r.signalsSoFar()) == 0 && rpc.Sleep(ctx, waits.PollEvery); {
 		status := peek(ctx, r.Store)
-		if status == nil && (time.Since(heard) > timing.StoreRead || knockAtVoters(ctx, r.Store) == operator.Refusing) {
-			return true
-		} else if status == nil {
+		if status == nil {
+			if time.Since(heard) > timing.StoreRead || knockAtVoters(ctx, r.Store) == operator.Refusing {
+				return true
+			}
 			continue
 		}
 		heard = time.Now()

@@ -53,7 +53,7 @@ func (p Patience) insist(ctx context.Context, try func(context.Context) error) e
 	}
 	for told := false; ; told, pause = true, min(pause+pause/2, waits.SlurmEvery) {
 		err := try(ctx)
-		if err == nil || isLasting(err) || refused >= p.Limit && !isAway(err) {
+		if spent := err != nil && refused >= p.Limit && !isAway(err); err == nil || isLasting(err) || spent {
 			return err
 		} else if !isAway(err) {
 			refused += pause

@@ -16,12 +16,13 @@ import (
 // doubts returns what the user should know of how the job was submitted, before a fault shows it.
 func doubts(ctx context.Context, job standing, r Request) (all []string) {
 	several := len(job.hosts) > 1
+	needsRequeue := r.Requeue || several // as the guards do
 	switch {
 	case !job.listed:
 		return []string{"Slurm does not list this job, so its time limit is not known yet; --deadline can give one"}
 	case !job.batch && r.Requeue:
 		all = append(all, "this Slurm job cannot be requeued, since it is no batch job; submit it with sbatch")
-	case job.batch && !job.requeueable && (r.Requeue || several):
+	case job.batch && !job.requeueable && needsRequeue:
 		all = append(all, "this Slurm job cannot be requeued, so it ends for good at its time limit or with its first node; "+
 			"run `scontrol update JobId="+jobID()+" Requeue=1`, and submit the next with --requeue")
 	}

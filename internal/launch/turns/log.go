@@ -65,7 +65,9 @@ func last(ctx context.Context, st store.Store) (s State, number int, err error) 
 		var data []byte
 		if data, err = st.Get(ctx, key(n)); err != nil {
 			continue
-		} else if s = (State{}); json.Unmarshal(data, &s) != nil || s.Phase == Over && s.Ending == nil {
+		}
+		s = State{}
+		if damaged := json.Unmarshal(data, &s) != nil || s.Phase == Over && s.Ending == nil; damaged {
 			err = fs.ErrNotExist
 		}
 	}
