@@ -27,7 +27,7 @@ So a zone now also gives way on evidence (`attempts/zones.go`), for 10 minutes a
 |---|---|
 | A node that refuses one copy is no taker. | Diskless nodes refuse for a moment in most saves, until they hear of a drop. Rows would seldom hold. |
 | One slow node's copies make its row give way. | Its own link may be to blame, and the row would lose its protection for nothing. It takes most of the row. |
-| Giving way as soon as a save is four times slower | A stall of a few seconds would cost ten minutes of protection. It takes 30 s by default, so the 15 s saves above stay slow, and safe. |
+| Giving way as soon as a save is four times slower | A stall of a few seconds would cost ten minutes of protection. It must also take five reconnect times, which is 10 s in a small job. A quarter of `--attempt-deadline` was tried first, and left saves of 16 s slow for good. The agents [must start afresh](bugs/slow-row-stops-saves.md) too. |
 | Giving way when calls are skipped for a backlog | A job that merely calls too often would lose its rows. |
 
 ## Keeping racks paired

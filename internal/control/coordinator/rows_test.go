@@ -40,14 +40,13 @@ func TestARowThatTheOthersCannotServeGivesWayForAWhile(t *testing.T) {
 	require.Equal(t, []string{"row1", "row2"}, s.c.reporter.Status(true).Survival.Domains)
 
 	s.save(run, 0, 1)
-	s.pass(15 * time.Second)
 	require.Len(t, s.c.reporter.List(), 1, "two racks of one row are not enough")
-	s.pass(20 * time.Second)
+	s.pass(10 * time.Second)
 	require.Len(t, s.c.reporter.List(), 2)
 	require.Equal(t, []string{"row1"}, s.c.reporter.Status(true).Survival.Fatal)
 	require.Empty(t, tasksOfKind(s, pb.Task_FETCH))
 
-	s.pass(10*time.Minute - 10*time.Second)
+	s.pass(10*time.Minute - 15*time.Second)
 	for range 20 {
 		if s.pass(time.Second); len(tasksOfKind(s, pb.Task_FETCH)) > 0 {
 			break

@@ -18,7 +18,7 @@ func checkDecision(w *world, l *leader, entry *pb.Entry) {
 	checkRoster(w, l, entry)
 	checkHoldersKnown(w, cat.Stored, cat.Find(entry.GetSave()).GetRecord())
 	short := func(b *pb.Bundle) bool {
-		return l.domains(owns(b)) < 2 || l.rows(owns(b)) < 2 && l.spansRows() || l.domains(holds(b, true)) == 0 && !w.node(b.Holders[0]).diskless
+		return l.domains(owns(b)) < 2 || l.inOneRow(owns(b)) || l.domains(holds(b, true)) == 0 && !w.node(b.Holders[0]).diskless
 	}
 	if op := entry.GetCommit(); op != nil && op.CopyOf == 0 {
 		for _, b := range op.Record.Bundles {
@@ -31,7 +31,7 @@ func checkDecision(w *world, l *leader, entry *pb.Entry) {
 	}
 	if id := entry.GetSave(); id != 0 && l.domains(keeps(id)) < 2 {
 		w.violate("checkpoint %d was saved without its record in two domains", id)
-	} else if id != 0 && l.rows(keeps(id)) < 2 && l.spansRows() {
+	} else if id != 0 && l.inOneRow(keeps(id)) {
 		w.violate("checkpoint %d was saved without its record in two rows", id)
 	} else if id != 0 && w.fact(id).lone {
 		w.violate("checkpoint %d was saved without two domains and a synced copy", id)

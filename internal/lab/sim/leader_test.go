@@ -39,7 +39,7 @@ type leader struct {
 	inbox       []func()
 	lonely      int // its own ticks without a quorum
 	commits     int
-	rowGaveWay  bool
+	gaveWay     []string         // rows
 	heard       map[*node]*pb.Up // what its coordinator has been told by the nodes that it thinks are up
 	checked     map[*node]*pb.Up // what it had made of that, when last checked
 	allocations map[*node]string // as each last said

@@ -46,7 +46,7 @@ func (l *leader) rows(test func(*pb.Up) bool) int {
 	return len(found)
 }
 
-// spansRows reports whether l hears nodes that are well in two rows, and has not said that it does without one.
+// spansRows reports whether l hears nodes that are well in two rows.
 func (l *leader) spansRows() bool {
 	found := map[string]bool{}
 	for n := range l.heard {
@@ -54,17 +54,29 @@ func (l *leader) spansRows() bool {
 			found[n.row] = true
 		}
 	}
-	return len(found) > 1 && !l.rowGaveWay
+	return len(found) > 1
 }
 
-// checkGivingWay lets a leader do without a row only once a call has waited for a quarter of its deadline.
+// inOneRow reports whether the nodes that pass the test would all be lost with a row that l has promised to outlive.
+func (l *leader) inOneRow(test func(*pb.Up) bool) bool {
+	for n, up := range l.heard {
+		if test(up) && slices.Contains(l.gaveWay, n.row) {
+			return false
+		}
+	}
+	return l.rows(test) < 2 && l.spansRows()
+}
+
+// checkGivingWay lets a leader do without a row only once a call has waited for 10 s.
 func checkGivingWay(w *world, l *leader, event *pb.Event) {
-	if !strings.Contains(event.GetDetail(), "saves do not wait for the nodes outside") {
+	_, rest, found := strings.Cut(event.GetDetail(), "saves do not wait for the nodes outside ")
+	if !found {
 		return
 	}
-	waited := func(c *call) bool { return w.now.Sub(c.at).Milliseconds() >= w.settings.AttemptDeadlineMs/4 }
+	row, _, _ := strings.Cut(rest, ",")
+	waited := func(c *call) bool { return w.now.Sub(c.at) >= 10*time.Second }
 	isOpen := func(p *part) bool { return len(p.attempts) > 0 && waited(p.run.calls[p.attempts[0].Seq-1]) }
-	if l.rowGaveWay = true; !slices.ContainsFunc(w.runs, func(r *run) bool { return slices.ContainsFunc(r.parts, isOpen) }) {
+	if l.gaveWay = append(l.gaveWay, row); !slices.ContainsFunc(w.runs, func(r *run) bool { return slices.ContainsFunc(r.parts, isOpen) }) {
 		w.violate("%s gave a row up, though no call has waited for it", l.node.name)
 	}
 }

@@ -125,3 +125,19 @@ func (rp *Replication) settleRaces(total int64) {
 	}
 	rp.removeFailed()
 }
+
+// startAfresh takes in that this node's zone has changed. If all of its partners were slow, it has put that down to its own
+// link. They may have lain behind another, so it leaves them for the partners that it may use now.
+func (rp *Replication) startAfresh() {
+	for _, p := range rp.history {
+		if !p.Whole && (p.hedged || p.Hedge) {
+			rp.habits.outrun[p.Peer.Name] = rp.view.Now
+		}
+	}
+	for _, p := range rp.pushes {
+		if !p.Whole && (p.hedged || p.Hedge) {
+			rp.cancel(p)
+		}
+	}
+	rp.leastAfresh = 0
+}

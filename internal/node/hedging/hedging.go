@@ -130,7 +130,10 @@ func (rp *Replication) Delivered(p *Push, now time.Time) {
 func (rp *Replication) Step(v View) Plan {
 	// A longer gap means that this process was kept from running, which is no partner's fault.
 	elapsed := min(v.Now.Sub(rp.view.Now), rp.plan.Next+steerInterval/2)
-	rp.view, rp.plan = v, Plan{}
+	rezoned := v.Home.GetZone() != rp.view.Home.GetZone()
+	if rp.view, rp.plan = v, (Plan{}); rezoned {
+		rp.startAfresh()
+	}
 	if !rp.steer(elapsed) {
 		rp.plan.Cancel, rp.plan.Next = append(rp.plan.Cancel, rp.pushes...), 0
 		rp.habits.noteAttempt(rp.history)

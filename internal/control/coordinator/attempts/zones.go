@@ -13,8 +13,8 @@ import (
 const (
 	// A zone gives way only at the second skip in a row, or after as long a wait, since the first has the leader make room.
 	roomPatience = 3 // in reconnect times
-	// A zone's copies are too slow once they have taken one part in slowShare of --attempt-deadline, and slowFactor times the last save.
-	slowShare, slowFactor = 4, 4
+	// A zone's copies are too slow once they have taken so many reconnect times, and slowFactor times as long as a recent save.
+	slowPatience, slowFactor = 5, 4
 )
 
 // zonesAfterSkip takes in a skip, before it is logged. While an earlier call is open, any node may run out of room.
@@ -48,13 +48,11 @@ func zonesDuringWait(at *Attempts, a *Attempt, room Room) {
 			}
 		}
 	}
-	patience := at.term.ConfiguredDeadline() / slowShare
-	usual := time.Duration(at.term.LastSave().GetTookMs()) * time.Millisecond
-	slow := usual > 0 && waited > max(patience, slowFactor*usual)
-	if stuck := still > patience; !slow && !stuck {
+	patience := slowPatience * at.fleet.ReconnectTime()
+	if waited <= patience || !at.Held(a) {
 		return
-	} else if !at.Held(a) {
-		return // it waits for ranks
+	} else if stuck := still > patience; !stuck && !farSlower(at, a, waited) {
+		return
 	}
 	lead := map[string]int{} // of a zone's pieces that are unsent, over those that are sent
 	for _, p := range a.pieces {
@@ -69,6 +67,18 @@ func zonesDuringWait(at *Attempts, a *Attempt, room Room) {
 			at.roles.GiveWay(zone, "its copies take too long to reach them")
 		}
 	}
+}
+
+// farSlower reports whether any save that the events tell of was far quicker than a, whose bundles are sealed. A larger state may take longer.
+func farSlower(at *Attempts, a *Attempt, waited time.Duration) bool {
+	var bytes int64
+	for _, p := range a.pieces {
+		bytes += p.Bundle.GetBytes()
+	}
+	return slices.ContainsFunc(at.cat.Events, func(e *pb.Event) bool {
+		growth := max(1, float64(bytes)/float64(max(1, e.Bytes)))
+		return e.Kind == "saved" && e.TookMs > 0 && float64(waited.Milliseconds()) > slowFactor*growth*float64(e.TookMs)
+	})
 }
 
 // leaveFullPartners lets an owner's copies stay in its zone, if another rack there has the room.
