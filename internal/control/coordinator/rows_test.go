@@ -55,3 +55,18 @@ func TestARowThatTheOthersCannotServeGivesWayForAWhile(t *testing.T) {
 	require.Equal(t, []int64{2}, repairedSteps(s))
 	require.Equal(t, []string{"row2"}, tasksOfKind(s, pb.Task_FETCH)[0].Node.Hello().Within)
 }
+
+func TestARowGivesWayForACallThatWaitsForRoomOutsideIt(t *testing.T) {
+	s := inTwoRows(t)
+	run := s.launch("run1")
+	s.save(run, 0, 2)
+	s.capture(run, func(a *pb.AttemptReport) { a.Required = true })
+	for refusals := range uint64(8) {
+		require.True(t, refusals > 3 || s.c.roles.Stands("row1"), "the leader first gets time to make room")
+		for _, up := range s.ups[2:] {
+			up.Report.Usage = &pb.Usage{Refusals: refusals + 1}
+		}
+		s.pass(time.Second)
+	}
+	require.False(t, s.c.roles.Stands("row1"))
+}

@@ -20,7 +20,7 @@ const (
 // zonesAfterSkip takes in a skip, before it is logged. While an earlier call is open, any node may run out of room.
 func zonesAfterSkip(at *Attempts, a *Attempt, room Room) {
 	n := at.fleet.Named(a.skip.Node)
-	if backlog := len(at.attempts) > 0; n == nil || backlog || !at.cat.Outcome(a.seq-1).GetSkip().ForWantOfRoom() {
+	if backlog := len(at.attempts) > 0; n == nil || backlog || !at.roles.HasZones() || !at.cat.Outcome(a.seq-1).GetSkip().ForWantOfRoom() {
 		return
 	}
 	starved := func(p Piece) bool { return p.Node == n && room.FullFor(p, a.times.called) == n }
@@ -28,7 +28,7 @@ func zonesAfterSkip(at *Attempts, a *Attempt, room Room) {
 	if a.skip.Cause == "partner" {
 		leaveFullPartners(at, n)
 	} else if holdsGuests && slices.ContainsFunc(a.pieces, starved) {
-		relieve(at, n)
+		leaveFullPartners(at, extraGuests(at, n)...)
 	}
 }
 
@@ -40,13 +40,15 @@ func zonesDuringWait(at *Attempts, a *Attempt, room Room) {
 	t := a.times
 	still, waited := min(at.term.Since(t.stirred), at.term.Since(t.oldest)), at.term.Since(t.oldest)
 	if still > roomPatience*at.fleet.ReconnectTime() {
+		var starved, refused []*fleet.Node
 		for _, p := range a.pieces {
 			if full := room.FullFor(p, t.called); full == p.Node {
-				relieve(at, full)
+				starved = append(starved, full)
 			} else if full != nil {
-				leaveFullPartners(at, p.Node)
+				refused = append(refused, p.Node)
 			}
 		}
+		leaveFullPartners(at, append(refused, extraGuests(at, starved...)...)...)
 	}
 	patience := slowPatience * at.fleet.ReconnectTime()
 	if waited <= patience || !at.Held(a) {
@@ -81,30 +83,40 @@ func farSlower(at *Attempts, a *Attempt, waited time.Duration) bool {
 	})
 }
 
-// leaveFullPartners lets an owner's copies stay in its zone, if another rack there has the room.
-func leaveFullPartners(at *Attempts, owner *fleet.Node) {
-	share, zone := &pb.Bundle{Bytes: owner.StateBytes()}, owner.Place().Zone
-	couldTake := func(n *fleet.Node) bool {
-		memory := n.Up().GetReport().GetUsage().GetMemoryUsed() + share.Bytes
-		hasMemory := !n.Hello().Diskless || memory <= n.MemoryRoom()
-		return fleet.CoverOf(2, n, owner).Racks() == 2 && fleet.Roomy(n, share) && hasMemory
-	}
-	if at.roles.Stands(zone) && slices.ContainsFunc(at.roles.Members(zone), couldTake) {
-		at.roles.GiveWay(zone, "they have no room for its copies")
+// leaveFullPartners lets the owners' copies stay in their zones, where another rack has the room. One owner stands for each zone.
+func leaveFullPartners(at *Attempts, owners ...*fleet.Node) {
+	seen := map[string]bool{}
+	for _, owner := range owners {
+		share, zone := &pb.Bundle{Bytes: owner.StateBytes()}, owner.Place().Zone
+		couldTake := func(n *fleet.Node) bool {
+			memory := n.Up().GetReport().GetUsage().GetMemoryUsed() + share.Bytes
+			hasMemory := !n.Hello().Diskless || memory <= n.MemoryRoom()
+			return fleet.CoverOf(2, n, owner).Racks() == 2 && fleet.Roomy(n, share) && hasMemory
+		}
+		if !seen[zone] && slices.ContainsFunc(at.roles.Members(zone), couldTake) {
+			at.roles.GiveWay(zone, "they have no room for its copies")
+		}
+		seen[zone] = true
 	}
 }
 
-// relieve is for a node that has no room for its own shards. Its guests are to blame only if it has more than the usual.
-func relieve(at *Attempts, full *fleet.Node) {
-	if !at.roles.HasZones() {
-		return
+// extraGuests returns the owners whose copies go to nodes that have no room for their own shards. Those are to blame only where a node has more than the usual.
+func extraGuests(at *Attempts, starved ...*fleet.Node) (owners []*fleet.Node) {
+	if len(starved) == 0 {
+		return nil
 	}
-	guests := slices.DeleteFunc(slices.Clone(at.fleet.Live()), func(n *fleet.Node) bool {
-		return n.Role() != fleet.Compute || !slices.Contains(at.roles.FirstPartners(n), full)
-	})
-	if len(guests) >= at.fleet.CopiesWanted() {
-		for _, guest := range guests {
-			leaveFullPartners(at, guest)
+	guests := map[*fleet.Node][]*fleet.Node{}
+	for _, n := range at.fleet.Live() {
+		for _, partner := range at.roles.FirstPartners(n) {
+			if n.Role() == fleet.Compute {
+				guests[partner] = append(guests[partner], n)
+			}
 		}
 	}
+	for _, n := range starved {
+		if len(guests[n]) >= at.fleet.CopiesWanted() {
+			owners = append(owners, guests[n]...)
+		}
+	}
+	return owners
 }
