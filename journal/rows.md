@@ -63,7 +63,7 @@ A table with three columns and no header can be `host,rack,row`, `host,row,rack`
 
 ## Tests
 
-`TestACheckpointSurvivesARow` in the simulation loses a row at a save, freezes a node in the midst of its repair, loses a second row, and goes on to the usual faults. 500 seeds pass. The scenarios `rows`, `rows-diskless` and `row-stays-down` do the like with real agents, and their checker takes a row for one domain. The planted bugs `rows-ignored` and `row-left-unrepaired` are caught. A third, which let a record stay in one row, was caught only at seed 182, and is left out for its time.
+`TestACheckpointSurvivesARow` in the simulation loses a row at a save, loses or freezes a node in the midst of its repair, loses a second row, and goes on to the usual faults. 500 seeds pass. The scenarios `rows`, `rows-diskless` and `row-stays-down` do the like with real agents, and their checker takes a row for one domain. The planted bugs `rows-ignored` and `row-left-unrepaired` are caught. A third, which let a record stay in one row, was caught only at seed 182, and is left out for its time.
 
 A model that tested this on real agents found that `B/r3` and `/B/r4` made two rows, and that a node whose whole domain was `row1` counted as outside `row1/rack2`'s row. Both lost the checkpoint with the row. Empty parts are now dropped, and a rack that has a wider domain's name is inside it.
 

@@ -124,6 +124,7 @@ plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.
 
 simulation=TestACheckpointSurvivesARow
 plant rows-ignored control/placement/zones.go 's/zones\[rack.Name\] = domain/_ = domain/'
+plant repair-awaits-the-dead control/coordinator/repair/repair.go 's/ && re.term.Since(re.fleet.LastLoss()) < re.fleet.ReconnectTime()//'
 plant repair-slows-restore control/coordinator/repair/links.go 's/if inTheWay && /if false \&\& inTheWay \&\& /' TestRepairLeavesTheLinkToASpareAndThenUsesWhatThatHasRead
 
 simulation=TestADrainThatRests

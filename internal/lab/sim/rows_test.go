@@ -131,12 +131,23 @@ func repaired(w *world, f *fact) bool {
 	})
 }
 
+// survivesWithout reports whether other nodes have f's record and all of its bundles.
+func survivesWithout(w *world, f *fact, lost *node) bool {
+	elsewhere := func(test func(*node) bool) bool {
+		return slices.ContainsFunc(w.nodes, func(n *node) bool { return n != lost && n.up && test(n) })
+	}
+	onlyThere := func(bundle uint64) bool {
+		return !elsewhere(func(n *node) bool { return n.copies[bundle].bundle != nil })
+	}
+	return elsewhere(func(n *node) bool { return n.records[f.id] != nil }) && !slices.ContainsFunc(f.call.bundles, onlyThere)
+}
+
 func fetches(n *node) bool {
 	return n.up && slices.ContainsFunc(n.down.GetOrders().GetTasks(), func(t *pb.Task) bool { return t.Kind == pb.Task_FETCH && n.tasks[t.Id] == nil })
 }
 
 // playRows loses a row at the moment of a save, while nothing can drain and no run follows. If most nodes are
-// left, it stops a node in the midst of its repair, and then loses a second row. The usual faults follow.
+// left, it loses a node in the midst of its repair, or freezes one that has a last copy, and then loses a second row. The usual faults follow.
 func playRows(w *world) {
 	w.drainOdds = 1 << 20
 	await(w, "a save", func() bool { return newestSaved(w) != nil })
@@ -158,7 +169,10 @@ func playRows(w *world) {
 		await(w, "a leader that has missed them", func() bool { return len(w.newestLeader().heard) == len(up) })
 		w.pass(4 * tick) // for a save that was under way
 		await(w, "a repair", func() bool { return repaired(w, newestSaved(w)) || slices.ContainsFunc(w.nodes, fetches) })
-		if i := slices.IndexFunc(w.nodes, fetches); i >= 0 {
+		if i := slices.IndexFunc(w.nodes, fetches); i >= 0 && survivesWithout(w, newestSaved(w), w.nodes[i]) {
+			w.logf("lose %s during its repair", w.nodes[i].name)
+			loseForGood(w, w.nodes[i:i+1])
+		} else if i >= 0 {
 			n := w.nodes[i]
 			w.logf("freeze %s during its repair", n.name)
 			n.frozen = true
