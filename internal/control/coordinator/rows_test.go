@@ -70,3 +70,16 @@ func TestARowGivesWayForACallThatWaitsForRoomOutsideIt(t *testing.T) {
 	}
 	require.False(t, s.c.roles.Stands("row1"))
 }
+
+func TestSlowDisksCostNoRow(t *testing.T) {
+	s := inTwoRows(t)
+	run := s.launch("run1")
+	s.save(run, 0, 2)
+	s.capture(run)
+	for _, i := range []int{0, 2} {
+		s.ups[i].Report.Holdings = append(s.ups[i].Report.Holdings, &pb.Holding{Bundle: run.Attempts[1].Bundle.Id, Run: run.Id, Seq: 2, Lent: true})
+	}
+	s.pass(30 * time.Second)
+	require.Len(t, s.c.reporter.List(), 1)
+	require.True(t, s.c.roles.Stands("row1"))
+}

@@ -1,9 +1,11 @@
 package attempts
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -38,7 +40,7 @@ func zonesDuringWait(at *Attempts, a *Attempt, room Room) {
 		return
 	}
 	t := a.times
-	still, waited := min(at.term.Since(t.stirred), at.term.Since(t.oldest)), at.term.Since(t.oldest)
+	still := min(at.term.Since(t.stirred), at.term.Since(t.oldest))
 	if still > roomPatience*at.fleet.ReconnectTime() {
 		var starved, refused []*fleet.Node
 		for _, p := range a.pieces {
@@ -50,25 +52,37 @@ func zonesDuringWait(at *Attempts, a *Attempt, room Room) {
 		}
 		leaveFullPartners(at, append(refused, extraGuests(at, starved...)...)...)
 	}
-	patience := slowPatience * at.fleet.ReconnectTime()
+	// Until every bundle is sealed, the wait may be for ranks, for room or for compression.
+	var sealed time.Duration
+	for _, p := range a.pieces {
+		sealed = max(sealed, t.sealed[p.Node])
+	}
+	waited, patience := min(at.term.Since(t.oldest), at.term.Since(t.called)-sealed), slowPatience*at.fleet.ReconnectTime()
 	if waited <= patience || !at.Held(a) {
 		return
 	} else if stuck := still > patience; !stuck && !farSlower(at, a, waited) {
 		return
 	}
-	lead := map[string]int{} // of a zone's pieces that are unsent, over those that are sent
+	lead := map[string]int{} // of a zone's pieces that have yet to leave it, over those that have
 	for _, p := range a.pieces {
-		lead[p.Node.Place().Zone]--
+		if zone := p.Node.Place().Zone; hasLeftZone(at, p) {
+			lead[zone]--
+		} else {
+			lead[zone]++
+		}
 	}
-	unsent := at.unsent(a)
-	for _, p := range unsent {
-		lead[p.Node.Place().Zone] += 2
-	}
-	for _, p := range unsent {
-		if zone := p.Node.Place().Zone; lead[zone] > 0 {
+	for _, zone := range slices.Sorted(maps.Keys(lead)) {
+		if lead[zone] > 0 {
 			at.roles.GiveWay(zone, "its copies take too long to reach them")
 		}
 	}
+}
+
+// hasLeftZone reports whether a node of another zone has a piece's bundle, even if no disk has yet.
+func hasLeftZone(at *Attempts, p Piece) bool {
+	return p.Bundle == nil || slices.ContainsFunc(at.copies.Holders(p.Bundle), func(h copies.Held) bool {
+		return fleet.CoverOf(2, p.Node, h.Node).Suffices()
+	})
 }
 
 // farSlower reports whether any save that the events tell of was far quicker than a, whose bundles are sealed. A larger state may take longer.
