@@ -63,17 +63,24 @@ func (t *throttle) book(n int, first bool) time.Time {
 	if t.rate == 0 {
 		return now
 	}
-	seconds := float64(n) / float64(t.rate)
-	if clients := t.clients + t.elsewhere; t.knee > 0 && clients > t.knee {
-		seconds *= math.Sqrt(float64(clients) / float64(t.knee))
-	}
-	cost := time.Duration(seconds * float64(time.Second))
+	cost := t.cost(n)
 	t.bulk = later(t.bulk, now.Add(-catchUp)).Add(cost)
 	if first {
 		t.first = later(t.first, now).Add(cost)
 		return t.first
 	}
 	return t.bulk
+}
+
+func (t *throttle) cost(n int) time.Duration {
+	if t.rate == 0 {
+		return 0
+	}
+	seconds := float64(n) / float64(t.rate)
+	if clients := t.clients + t.elsewhere; t.knee > 0 && clients > t.knee {
+		seconds *= math.Sqrt(float64(clients) / float64(t.knee))
+	}
+	return time.Duration(seconds * float64(time.Second))
 }
 
 func (t *throttle) snapshot() Counters {
@@ -96,8 +103,9 @@ type transfer struct {
 	writing  bool
 
 	moved   int64
-	settled int64     // of those, what the pool has booked
-	until   time.Time // of its last booking
+	settled int64         // of those, what the pool has booked
+	until   time.Time     // of its last booking
+	booked  time.Duration // and its length
 	beat    time.Duration
 	bulk    bool
 	turn    int // bytes, once it is bulk
@@ -130,6 +138,7 @@ func (r *transfer) send(to io.Writer, file *os.File, length int64) error {
 		if err := r.spend(int(n)); err != nil {
 			return err
 		} else if err := sleepUntil(r.ctx, r.until); err != nil {
+			r.refund()
 			return err
 		} else if _, err := io.CopyN(to, file, n); err != nil {
 			return err
@@ -162,7 +171,7 @@ func (r *transfer) book(n int) {
 	if r.count != nil {
 		*r.count += int64(n)
 	}
-	r.until = t.book(n, !r.bulk)
+	r.until, r.booked = t.book(n, !r.bulk), t.cost(n)
 	if !r.bulk {
 		return
 	}
@@ -175,6 +184,17 @@ func (r *transfer) book(n int) {
 		if r.writing {
 			r.beat = mostBeat >> bits.Len64(uint64(mostBeat.Seconds()*float64(share)/beatBytes))
 		}
+	}
+}
+
+// refund gives back a turn whose reader has left before it came. Otherwise readers that give up and ask again would book the store for ever.
+func (r *transfer) refund() {
+	t := r.throttle
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	unused := max(0, min(r.booked, time.Until(r.until)))
+	if t.bulk = t.bulk.Add(-unused); !r.bulk {
+		t.first = t.first.Add(-unused)
 	}
 }
 

@@ -54,6 +54,23 @@ func TestSmallFilesPassBundles(t *testing.T) {
 	})
 }
 
+func TestReadersThatHaveLeftAreNotServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := &throttle{rate: turnBytes}
+		time.Sleep(time.Hour)
+		ctx, leave := context.WithTimeout(t.Context(), time.Second/2)
+		defer leave()
+		var group sync.WaitGroup
+		for range 100 {
+			group.Go(func() { assert.Error(t, (&transfer{ctx: ctx, throttle: budget}).send(io.Discard, nil, turnBytes)) })
+		}
+		group.Wait()
+		start := time.Now()
+		move(t, budget, turnBytes)
+		require.Equal(t, time.Second, time.Since(start))
+	})
+}
+
 func TestCostsQueueAndLatenciesDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget, start := &throttle{opCost: time.Millisecond, latency: 50 * time.Millisecond}, time.Now()
