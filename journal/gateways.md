@@ -29,6 +29,11 @@ These are single runs of real processes on one busy machine, with four stripes a
 
 With the square, the tuner's first look upward gave each of 5 streams two requests, and the store fell to 72% for the rest of that short drain.
 
+## Bundles that pack badly
+In campaigns a drain wrote its larger bundles two or three times. By reading, the hedge measured streams in unpacked bytes, so a bundle of open ocean seemed several times slower than one with much land,
+though the store took both at the same rate. Nodes now report what the store has taken, and a stream is hedged only if it lags by that measure too.
+That measure alone would hedge bundles of zeros, which wait for the processor. A unit test shows the fault and the fix; no campaign has been run again for it.
+
 ## Not built
 Stripes that the nodes cannot see, behind one address, still get blind streams. Each stream could watch its own rate and pause on a crowded stripe, as TCP does.
 But a slow link looks the same to it, and the leader would have to tune a rate in place of a count.

@@ -71,7 +71,7 @@ func TestMostOfACrowdNeverReadsTheLog(t *testing.T) {
 		return entry.Epoch
 	}
 	// However the members are scheduled, the note is there before most of them look for it.
-	c.nodes = crowd
+	c.nodes, c.heartbeatMs = crowd, 4000 // so that a stall of the machine does not pass for a silent usher
 	first := c.start("first", new(tick.Clock))
 	require.Eventually(t, func() bool {
 		address, _ := ledger.ReadUsher(t.Context(), c.store, "")
@@ -82,6 +82,7 @@ func TestMostOfACrowdNeverReadsTheLog(t *testing.T) {
 
 	// After a power cut the note names an usher that is gone.
 	before := newestEpoch()
+	c.heartbeatMs = 0
 	for _, m := range append(members, first) {
 		m.stop()
 	}

@@ -42,10 +42,10 @@ func (n idleNode) Obey(*pb.Orders)        { signal(n.ordered) }
 // testCluster runs members, each in a domain of its own, until the test ends.
 type testCluster struct {
 	*testing.T
-	store   store.Store
-	secure  *tls.Config
-	compare func(float64) float64 // for the next member
-	nodes   uint32                // likewise
+	store              store.Store
+	secure             *tls.Config
+	compare            func(float64) float64 // for the next member
+	nodes, heartbeatMs uint32                // likewise
 }
 
 type testMember struct {
@@ -66,7 +66,7 @@ func newTestCluster(t *testing.T) *testCluster {
 func (c *testCluster) start(name string, clock *tick.Clock) *testMember {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c, err)
-	hello := &pb.Hello{Name: name, Domain: name, ControlAddress: listener.Addr().String(), Settings: &pb.Settings{Copies: 2, Nodes: c.nodes}}
+	hello := &pb.Hello{Name: name, Domain: name, ControlAddress: listener.Addr().String(), Settings: &pb.Settings{Copies: 2, Nodes: c.nodes, HeartbeatMs: c.heartbeatMs}}
 	config := Config{Hello: hello, Listener: listener, Store: c.store, TLS: c.secure, Clock: clock, Compare: c.compare, Log: slog.New(slog.DiscardHandler)}
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup

@@ -3114,7 +3114,7 @@ type TaskReport struct {
 	Done          bool                   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
 	Error         string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`                                 // with done
 	Corrupt       bool                   `protobuf:"varint,5,opt,name=corrupt,proto3" json:"corrupt,omitempty"`                            // with error: a CHECK found damage, or no source had a good copy of one chunk
-	StoredBytes   int64                  `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // DRAIN: the size of the file written
+	StoredBytes   int64                  `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // DRAIN: what the store has taken, which at the end is the size of the file
 	NoRoom        bool                   `protobuf:"varint,7,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                // with error: there was no room for what it wrote
 	Unreadable    bool                   `protobuf:"varint,8,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                      // with error: a CHECK_STORE could read the store, but not this file
 	SlowdownUs    int64                  `protobuf:"varint,400,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"`  // DRAIN, with done: about how long it has held up the node's ranks

@@ -95,6 +95,7 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	taken := progress.Sent
 	moved := taken - d.taken
 	d.taken = taken
+	d.stored.Store(taken)
 	d.set.storeWritten.Add(moved)
 	counted := taken
 	if d.rate.Load() > 0 { // a part may take long to fill, which is no stall
@@ -108,7 +109,6 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	}
 	d.drained.Store(max(before, done))
 	if err != nil || d.file.ended && progress.Freed == d.file.end {
-		d.stored.Store(taken)
 		return round, err
 	}
 

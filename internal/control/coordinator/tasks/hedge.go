@@ -14,13 +14,19 @@ const hedgeGain = 2
 type Streams struct {
 	rates []float64 // bytes a second
 	ends  []time.Time
+	// Of the same, mostly the latest: what the store took of them, and how long they lasted.
+	stored, seconds float64
 }
+
+const remembered = 32
 
 // Finished takes in a drain that has ended well.
 func (s *Streams) Finished(t *Task, now time.Time) {
-	from := max(0, len(s.rates)-31)
+	from := max(0, len(s.rates)-remembered+1)
 	s.rates = append(s.rates[from:], t.rateOf(t.Bundle().Bytes+1, now))
 	s.ends = append(s.ends[from:], now)
+	const kept = 1 - 1.0/remembered
+	s.stored, s.seconds = s.stored*kept+float64(t.stored), s.seconds*kept+now.Sub(t.started).Seconds()
 }
 
 func (t *Task) rateOf(bytes int64, now time.Time) float64 {
@@ -30,7 +36,7 @@ func (t *Task) rateOf(bytes int64, now time.Time) float64 {
 // Lagging reports whether a fresh start elsewhere would clearly beat t. If most streams beside t are as slow,
 // it is the store that has slowed, and a hedge would only halve their rate. A stream shows no progress while it is younger than unheard.
 func (s *Streams) Lagging(t *Task, tasks []*Task, now time.Time, unheard time.Duration) bool {
-	if len(s.rates) == 0 {
+	if len(s.rates) == 0 || s.feedsTheStore(t, now) {
 		return false
 	}
 	age, size := now.Sub(t.started), float64(t.Bundle().Bytes)
@@ -44,6 +50,12 @@ func (s *Streams) Lagging(t *Task, tasks []*Task, now time.Time, unheard time.Du
 	}
 	beside := s.ratesBeside(t, tasks, now)
 	return len(beside) == 0 || beatenAt(median(beside))
+}
+
+// feedsTheStore reports whether the store gets nearly as much from t as from a usual stream. A bundle that packs
+// worse than the rest then only seems slow, and would be as slow from any holder.
+func (s *Streams) feedsTheStore(t *Task, now time.Time) bool {
+	return t.stored > 0 && hedgeGain*t.rateOf(t.stored, now)*s.seconds > s.stored
 }
 
 // median returns the higher of two middle ones.

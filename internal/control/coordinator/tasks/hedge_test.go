@@ -37,3 +37,15 @@ func TestASlowStreamIsHedgedUnlessTheStoreItselfHasSlowed(t *testing.T) {
 		require.Equal(t, c.hedge, s.Lagging(slow, append(c.others, slow), now, 2*time.Second), name)
 	}
 }
+
+// Bundles of 1,000 bytes that packed to 100 took 10 s. This one has taken 20 s for 200 bytes.
+func TestABundleThatPacksBadlyIsNotHedged(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	k := &pb.Checkpoint{Record: &pb.Record{Bundles: []*pb.Bundle{{Bytes: 1000}}}}
+	var s Streams
+	s.Finished(&Task{Checkpoint: k, started: now.Add(-time.Minute), stored: 100}, now.Add(-50*time.Second))
+	for stored, hedge := range map[int64]bool{200: false, 20: true} {
+		slow := &Task{Kind: pb.Task_DRAIN, Checkpoint: k, started: now.Add(-20 * time.Second), done: 200, stored: stored}
+		require.Equal(t, hedge, s.Lagging(slow, []*Task{slow}, now, 2*time.Second), "the store has taken %d", stored)
+	}
+}

@@ -33,6 +33,7 @@ type Task struct {
 	started  time.Time
 	moved    time.Time
 	done     int64
+	stored   int64 // what the store has taken for those
 	gateway  uint64
 	requests int
 	orphaned bool
@@ -145,7 +146,7 @@ func (ts *Tasks) watchTask(t *Task) {
 		if r.Id != t.id {
 			continue
 		}
-		if r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
+		if t.stored = r.StoredBytes; r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
 			t.done, t.moved = r.BytesDone, ts.term.Now()
 			for _, other := range loadOf(t.Node).tasks {
 				if other.mayWaitFor(t) {
