@@ -33,3 +33,15 @@ Voters always read for themselves. So do all agents of a cluster of 32 or fewer,
 
 ## Deadlines
 A look at the store, and a claim, now end only when the store has sent nothing for their limit. A look that has run out gets twice as long, since a store that queues its readers sends nothing until their turn.
+
+## Measured
+256 real agents on one machine, with names so long that the log's entry has 78 kB, on a store of 2 MB/s with a knee of 4. These are single runs, until every agent had joined an epoch. The store still kept cancelled bookings.
+
+| | Before | Requests a node | After | Requests a node |
+|---|---|---|---|---|
+| A new store | 4 s | 41 | 2 s | 3.8 |
+| A new allocation, with the old agents frozen | none had joined after 45 s | | 10 s, of which the lease is 8 | 3.5 |
+| The same allocation, after all were killed | not run | | 3 s | 3.4 |
+
+With 64 agents a start takes 4.5 to 8 requests a node, since the usher and the leader need about 300 whatever the size.
+At 2,048 nodes the lease of an allocation that was killed lasts 17.3 s, which no start can undercut.

@@ -42,10 +42,11 @@ func (n idleNode) Obey(*pb.Orders)        { signal(n.ordered) }
 // testCluster runs members, each in a domain of its own, until the test ends.
 type testCluster struct {
 	*testing.T
-	store              store.Store
-	secure             *tls.Config
-	compare            func(float64) float64 // for the next member
-	nodes, heartbeatMs uint32                // likewise
+	store       store.Store
+	secure      *tls.Config
+	compare     func(float64) float64 // for the next member
+	nodes       uint32                // likewise
+	heartbeatMs int64
 }
 
 type testMember struct {
