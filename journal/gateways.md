@@ -14,7 +14,7 @@ The tuner was the first suspect, but no number of slots would have done.
 An agent says at which address it reaches the store, as a hash. The leader gives each gateway its share of the slots, by its nodes, and begins with three for each.
 A gateway whose own nodes have no bundle left takes those of which they are the other holder. Readers' turns are shared out in the same way.
 
-The leader also says how many requests each stream may have under way. From 9 streams a gateway upward that is all 8, as before. Below, it falls with the cube, so that up to 5 streams have one each.
+The leader also says how many requests each stream may have under way. Up to 5 streams at a gateway have one each. From there it rises evenly to all 8: at 9 streams for a lone gateway, which begins there as it always did, and at 40 for one of several.
 Four streams with one request keep a server busier than one with four, which got 85% on the cluster: it pauses between two bundles.
 
 A hedge compares a stream with the median of those beside it.
@@ -29,11 +29,31 @@ These are single runs of real processes on one busy machine, with four stripes a
 
 With the square, the tuner's first look upward gave each of 5 streams two requests, and the store fell to 72% for the rest of that short drain.
 
+## The tuner, in a model
+`stripes_test.go` has 2,048 bundles of 100 MB on 32 stripes of 45 MB/s, unless a row says otherwise, and saves that take two thirds of each link half of the time. These are the mean shares of the store over ten seeds, with the worst in brackets.
+Each column adds one change to the last.
+
+| | By the cube | A look that does harm ends early | Requests rise evenly | Look down at once if above is worse |
+|---|---|---|---|---|
+| A knee of 4 | 95 (95) | 95 | 95 | 95 (95) |
+| No knee | 96 (96) | 96 | 96 | 96 (96) |
+| A knee of 2 | 77 (73) | 80 | 80 | 85 (80) |
+| Links of 30 MB/s | 75 (74) | 85 | 86 | 86 (82) |
+| 8 stripes of 400 MB/s, and 10 MB/s a request | 89 (88) | 89 | 90 | 90 (84) |
+| Bundles of 40 GB, 40 GB/s in all, a knee of 16 | 79 (74) | 79 | 95 | 95 (93) |
+| One server with a knee of 4, 256 bundles | 75 (75) | 85 | 85 | 90 (89) |
+| One of 200 MB/s with a knee of 16, 256 bundles | 86 (86) | 88 | 88 | 89 (86) |
+| Stripes hidden behind one address | 20 (17) | 20 | 20 | 20 (17) |
+| The same with no knee | 78 (74) | 78 | 78 | 78 (73) |
+
+With the cube, a gateway went from 5 requests to 29 in one rung, and a look there cost 29 s at 37%. The other model, in `slots_test.go`, moved by at most 2 points, and none of its cases by more than 1 downward.
+So the aim of 90% on every try is met where the first rung is about right, and missed by up to 10 points where the first drain of a leader has to search.
+
 ## Bundles that pack badly
 In campaigns a drain wrote its larger bundles two or three times. By reading, the hedge measured streams in unpacked bytes, so a bundle of open ocean seemed several times slower than one with much land,
 though the store took both at the same rate. Nodes now report what the store has taken, and a stream is hedged only if it lags by that measure too.
 That measure alone would hedge bundles of zeros, which wait for the processor. A unit test shows the fault and the fix; no campaign has been run again for it.
 
 ## Not built
-Stripes that the nodes cannot see, behind one address, still get blind streams. Each stream could watch its own rate and pause on a crowded stripe, as TCP does.
+Stripes that the nodes cannot see, behind one address, still get blind streams, as the last two rows show. Each stream could watch its own rate and pause on a crowded stripe, as TCP does.
 But a slow link looks the same to it, and the leader would have to tune a rate in place of a count.

@@ -57,14 +57,25 @@ func (g gateways) hasRoom(s *slots, gateway uint64, level Level) bool {
 	return float64(s.busyAt[gateway]) < level(g.share(gateway, s.limit()))
 }
 
+// Up to plainStreams at a gateway have one request each.
+const plainStreams = 5
+
+// fullStreams is how many at a gateway have all their usual requests. A lone gateway begins there. Several begin
+// below plainStreams, and need the rungs in between: one that had six times the requests of the last would miss most knees.
+func (g gateways) fullStreams() float64 {
+	if len(g.nodes) < 2 {
+		return firstSlots
+	}
+	return 40
+}
+
 // requests returns how many requests a stream may have under way at a gateway, up to most. A server feels its requests, so one
 // that likes few streams gets one request from each. That keeps it busier than one stream with several, which pauses between two bundles.
-// From firstSlots up each stream has all that it can use. The slots that nobody has go to the others.
+// The slots that nobody has go to the others.
 func (g gateways) requests(s *slots, gateway uint64, usual, most int) int {
 	share, each := g.share(gateway, s.limit()), usual
 	if measured := s.fixed == 0 && 4*g.all > 3*s.limit(); measured {
-		const steepness = 3 // so that up to 5 streams have one request each
-		each = max(1, min(usual, int(float64(usual)*math.Pow(share/firstSlots, steepness))))
+		each = max(1, min(usual, int(float64(usual)*(share-plainStreams)/(g.fullStreams()-plainStreams))))
 	}
 	return min(most, each*max(1, int(share)/max(1, s.busyAt[gateway])))
 }

@@ -11,6 +11,8 @@ const (
 	firstSlots = 9
 	// A higher rung must be this much better to be preferred.
 	slotGain = 1.05
+	// A look at another rung is cut short if it gets less than this share of the best one's rate.
+	harmBelow = 0.85
 	// A new stream seems fast while it fills its buffers, and Linux lets those of a socket's two
 	// ends grow to 10 MB. So each stream must move several times that before its rung is judged.
 	slotSample = 64 << 20
@@ -91,7 +93,9 @@ func (s *slots) step(now time.Time, window time.Duration) {
 		s.flow.bytes, s.flow.time = s.flow.bytes+s.fresh, s.flow.time+now.Sub(s.stepped)
 	}
 	s.stepped, s.fresh = now, 0
-	if s.flow.time >= window && s.flow.bytes >= int64(s.limit())*slotSample {
+	// Buffers only flatter a rung, so a look that does harm needs no whole sample.
+	harmful := s.rung != s.best && s.flow.rate() < harmBelow*s.rates[s.best]
+	if s.flow.time >= window && (harmful || s.flow.bytes >= int64(s.limit())*slotSample) {
 		s.judge(s.flow.rate(), now)
 	}
 }
@@ -120,6 +124,8 @@ func (s *slots) judge(rate float64, now time.Time) {
 	next := s.best
 	if s.until--; s.rates[s.best+1] == 0 {
 		next++
+	} else if overrun := s.rates[s.best+1]*slotGain < s.rates[s.best]; overrun && s.best > 0 && s.rates[s.best-1] == 0 {
+		next-- // the knee may be lower still
 	} else if s.until < 0 {
 		s.looks, s.until, s.rest = s.looks+1, s.rest, min(2*s.rest, mostRest)
 		next = max(0, s.best+1-2*(s.looks%2))
