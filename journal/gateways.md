@@ -49,6 +49,22 @@ Each column adds one change to the last.
 With the cube, a gateway went from 5 requests to 29 in one rung, and a look there cost 29 s at 37%. The other model, in `slots_test.go`, moved by at most 2 points, and none of its cases by more than 1 downward.
 So the aim of 90% on every try is met where the first rung is about right, and missed by up to 10 points where the first drain of a leader has to search.
 
+## A short drain to one server with a low knee
+Sixteen real agents of 70 MB on one server of 40 MB/s with a knee of 4 got only 56% for a drain, and 40% for a cold restore. A lone gateway begins at 9 streams with all their requests, and one sample is half of such a drain.
+
+So a stream was given only one request for each 8 MB/s that it moves, since a slower request is waiting for the store's rate. That is wrong for a distant store which limits each request to 3 MB/s.
+A second version therefore skipped the first sample, and dropped the cap for good if the store's rate halved under it.
+
+| | No cap | The cap | With the guard |
+|---|---|---|---|
+| Those 16 agents: drain, cold restore | 56, 40 | not run | 70, 55 |
+| The same drain in the model | 35 | 58 | 40 |
+| One server with a knee of 4, 256 bundles; model | 90 | 94 | 91 |
+| A distant server; model | 94 | 38 | 77 |
+
+Neither reaches the aim, both lose more on the distant store than they gain on any long drain, and a site's drains are long. The second is the commit "tasks: take requests away from streams that are slow", and the next takes it out.
+Keeping the best rung in the store's log would spare every later leader the search. That was not tried.
+
 ## Bundles that pack badly
 In campaigns a drain wrote its larger bundles two or three times. By reading, the hedge measured streams in unpacked bytes, so a bundle of open ocean seemed several times slower than one with much land,
 though the store took both at the same rate. Nodes now report what the store has taken, and a stream is hedged only if it lags by that measure too.

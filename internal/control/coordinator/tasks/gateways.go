@@ -1,7 +1,6 @@
 package tasks
 
 import (
-	"cmp"
 	"math"
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
@@ -76,7 +75,7 @@ func (g gateways) fullStreams() float64 {
 func (g gateways) requests(s *slots, gateway uint64, usual, most int) int {
 	share, each := g.share(gateway, s.limit()), usual
 	if measured := s.fixed == 0 && 4*g.all > 3*s.limit(); measured {
-		each = max(1, min(usual, cmp.Or(s.requests.most, usual), int(float64(usual)*(share-plainStreams)/(g.fullStreams()-plainStreams))))
+		each = max(1, min(usual, int(float64(usual)*(share-plainStreams)/(g.fullStreams()-plainStreams))))
 	}
 	return min(most, each*max(1, int(share)/max(1, s.busyAt[gateway])))
 }

@@ -35,8 +35,6 @@ type slots struct {
 	rest, until int // samples between looks, and until the next
 	looks       int
 
-	requests requestCap
-
 	stepped time.Time
 	fresh   int64 // bytes reported since then
 	// Both count only while the slots are full. The first to be complete is judged.
@@ -93,7 +91,6 @@ func (s *slots) measuring() bool {
 func (s *slots) step(now time.Time, window time.Duration) {
 	if s.measuring() && !s.stepped.IsZero() {
 		s.flow.bytes, s.flow.time = s.flow.bytes+s.fresh, s.flow.time+now.Sub(s.stepped)
-		s.requests.step(s.fresh, s.busy, now.Sub(s.stepped), window)
 	}
 	s.stepped, s.fresh = now, 0
 	// Buffers only flatter a rung, so a look that does harm needs no whole sample.
@@ -106,9 +103,6 @@ func (s *slots) step(now time.Time, window time.Duration) {
 // finish takes in a stream that has ended well, and still has its slot. Small ones spend most of their time
 // waiting for answers, so the store needs many. They end in bunches, which their own times do not show.
 func (s *slots) finish(began, now time.Time, bytes int64) {
-	if bytes > 0 {
-		s.requests.short = bytes < slotSample/4
-	}
 	if !s.measuring() || began.Before(s.climbed) || bytes <= 0 || bytes >= slotSample {
 		return
 	}

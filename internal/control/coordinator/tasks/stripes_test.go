@@ -89,9 +89,8 @@ func TestSlotsFindWhatStripesLike(t *testing.T) {
 		{"no knee", 32, 2048, 45e6, 1e9, 100e6, 100e6, 1e9, 0.9},
 		{"slow requests", 8, 2048, 400e6, 128, 1e9, 1e9, 10e6, 0.8},
 		{"large bundles", 32, 2048, 1.25e9, 16, 40e9, 0.8e9, 200e6, 0.9},
-		{"one server, and 16 bundles", 1, 16, 40e6, 4, 70e6, 100e6, 1e9, 0},
-		{"a distant server", 1, 256, 400e6, 1e9, 200e6, 100e6, 3e6, 0},
-		{"a fast server", 1, 256, 4e9, 1e9, 400e6, 1e9, 60e6, 0},
+		{"a distant server", 1, 256, 400e6, 1e9, 200e6, 100e6, 3e6, 0.9},
+		{"a fast server", 1, 256, 4e9, 1e9, 400e6, 1e9, 60e6, 0.85},
 		{"one server with a knee of 4", 1, 256, 45e6, 4, 100e6, 100e6, 1e9, 0.85},
 		{"one server with a knee of 16", 1, 256, 200e6, 16, 100e6, 100e6, 1e9, 0.85},
 	} {
