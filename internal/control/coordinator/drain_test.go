@@ -10,8 +10,8 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-func TestAStalledStoreGetsOnlyItsSlots(t *testing.T) {
-	const nodes = 40
+// crowded leaves a checkpoint of so many nodes in its drain. Neighbours share a gateway to the store.
+func crowded(t *testing.T, nodes, gateways int) *story {
 	s := newStory(t)
 	var names []string
 	for i := range nodes {
@@ -19,17 +19,36 @@ func TestAStalledStoreGetsOnlyItsSlots(t *testing.T) {
 	}
 	s.claim("first", names...)
 	for i, up := range s.ups {
+		up.Hello.Gateway = uint64(i * gateways / nodes)
+	}
+	s.lead(s.c.cat)
+	for i, up := range s.ups {
 		b := &pb.Bundle{Id: uint64(i + 1), Ranks: []*pb.Span{{First: uint32(i), Count: 1, Stride: 1}}}
 		up.Report.Runs = []*pb.RunReport{{
-			Id: "run1", Job: "job", Size: nodes, Ranks: b.Ranks, Connected: 1, Active: true, Attempts: []*pb.AttemptReport{{Seq: 1, Step: 1, Bundle: b}},
+			Id: "run1", Job: "job", Size: uint32(nodes), Ranks: b.Ranks, Connected: 1, Active: true, Attempts: []*pb.AttemptReport{{Seq: 1, Step: 1, Bundle: b}},
 		}}
 		for _, holder := range []*pb.Up{up, s.ups[(i+1)%nodes]} {
 			holder.Report.Holdings = append(holder.Report.Holdings, &pb.Holding{Bundle: b.Id, Run: "run1", Seq: 1, Synced: true})
 		}
 	}
 	s.pass(15 * time.Second)
+	return s
+}
+
+func TestAStalledStoreGetsOnlyItsSlots(t *testing.T) {
+	const nodes = 40
+	s := crowded(t, nodes, 1)
 	require.Len(t, s.c.tasks.All(), s.c.tasks.SlotsInAll())
 	require.Less(t, s.c.tasks.SlotsInAll(), nodes)
+}
+
+func TestEachGatewayGetsItsShareOfADrain(t *testing.T) {
+	s, streams := crowded(t, 40, 4), make([]int, 4)
+	for _, task := range s.c.tasks.All() {
+		streams[task.Node.Hello().Gateway]++
+		require.EqualValues(t, 1, s.c.tasks.Order(task).Requests)
+	}
+	require.ElementsMatch(t, []int{3, 3, 3, 4}, streams)
 }
 
 // polled leaves the first of a run's checkpoints in a drain that the run has asked for, and returns what saves and asks for another.

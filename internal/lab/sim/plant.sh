@@ -144,6 +144,7 @@ plant run-after-cession control/coordinator/runs/succession.go 's/if ru.cat.Cess
 plant nodes-confirm-beside-donors control/catalog/handover.go 's/ && stored.Handover == nil//' TestEchoesConfirmNothingWhileDonorsMayTakeTheJobBack
 plant halt-after-last-look control/coordinator/commands/halt.go 's/if d.requeuer != "" {/if false {/' TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes
 plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//' TestASuccessorClaimsOnlyOnceTheOldVotersAreDead
+plant guest-claims-without-roster control/epoch/epoch.go 's/moved || w.entry == w.outline/moved/' TestAGuestClaimsOnlyAfterItsOwnReadOfTheRoster
 
 packages=(./internal/lab/sim)
 plant cachers-untold control/coordinator/copies/copies.go 's/range c.Caches.Of(b) {/range c.Caches.Of(b)[:0] {/' TestAThirdOfTheNodesAreLostAndOnlyTheirShareIsReadFromTheStore
