@@ -341,6 +341,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Where the bottleneck was at each size](scale.md) | Record |
 | [1,000 agents on one machine](scale-one-machine.md) | Record |
 | [1,000 coupled nodes, with default settings](a-thousand-coupled-nodes.md) | Record |
+| [Where the time goes with 2,048 agents](where-the-time-goes.md) | Record |
 | [Runtime lost on 2 to 96 machines, and a model of it](runtime-lost-on-many-machines.md) | Record |
 | [Is the cost flat?](is-the-cost-flat.md) | Record |
 

@@ -37,3 +37,27 @@ The history checker found no violation in 7 saves and 2,048 restored shards. It 
 - **The work of a save hardly shows.** Hashing and packing are 2% of it here, because the links are slow and the ranks sleep. This run says nothing of what a checkpoint costs full nodes.
 
 The first rehearsal, with 64 agents, showed neither of the two large faults.
+
+## The second table
+This is one run, after [the usher](a-crowd-at-the-store.md), the shares of the gateways, rows, the cache and the changes for full nodes. The store and the job were the same.
+To save the budget, each VM had 4 cores and not 8, so **the saves and pauses cannot be compared with the first table.** The start, the drain and the cold restore wait for the store, and can.
+Plain TCP took 4.9 s on the fastest VM, 7.9 on the median and 20.7 at 90%. Four VMs had not finished when their peers left after 45 s.
+
+| Phase | Took | The limit | Half | 90% | Last | What machines did until the 90% | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| First start, to joining the epoch | 7.2 | About 2 | 3.3 | 3.3 | 7.2 | They waited for the usher. The store had 6,643 requests, or 3.2 a node. | Not traced. |
+| Save; three saves | 62-84 | Over 45 on the slowest link | 8.1-9.1 | 17-21 | 61-84 | They sent. Cores were 11-12% Kedge and ranks, 20-23% tunnel and kernel, and 9-11% stolen. | Each time the last 1% were on two VMs that had 63-65% stolen, and sent 24-28 MB/s. |
+| Drain | **190**, or 75% of the store's rate | 142 | 100 | 163 | 190 | Nodes waited for a slot. Each stripe took in 38 of its 45 MB/s. | A bundle took 10 s at the median, 30 at p99 and 49 at most. 278 of 2,284 uploads had been aborted shortly before the end. |
+| A new allocation's start | 19.5 | The old lease, 17.3 | 19.4 | 19.4 | 19.5 | They waited for the lease of agents that had been killed. | All waited alike. |
+| Cold restore | **178**, or 80% | 142 | 81 | 141 | 178 | Nodes waited for a turn. Each stripe sent 44 of its 45 MB/s. | A shard took 7.3 s at the median and 22 at most, so no stream was slow. A node reads only through its own stripe, and some stripes were left with work. That was not traced further. |
+
+A call with the rewrite of its state took 0.6 to 0.8 s at the median, and 3.3 s at p99. **The checker fails promise 6 on this run,** with 1,411 violations. With a limit of 10 s for pauses it finds none.
+Sixteen ranks rewrote 1.6 GB on four cores, and waited for those. The worst calls came while the last save was still open, and needed a second buffer. Four calls were skipped for that.
+The first launch had saved nothing when its rack was wiped after 105 s, so this run has no restore from peers.
+
+## What stands in the way
+- **A slow machine sets the time of every save.** Two of 128 made it 4 times the time of the 90%. Under `kedge run` [such a node is evicted](bad-nodes.md) if its ranks lag too, but this rig starts its ranks by itself.
+- **The drain's tuner still wanders,** between 68 and 230 slots, and its tail is 27 s. The tuner and the hedges have been changed since, and that has run only in a model and with 40 agents.
+- **The gateways' shares need gateways that can be told apart.** They are known only for a bucket that nodes reach at different addresses. A directory on a striped file system counts as one, and was not tried at this size.
+- **The cold restore has a tail of 37 s,** after running at the store's rate.
+- **The bytes are small.** With 40 GB a node, the starts and the tails above would weigh far less beside the 2,000 s of a drain.
