@@ -74,3 +74,7 @@ Where most nodes' ranks wait for cores, as when many agents share one machine, o
 A hang may have been a long step, so the next launch is given four times as long. That made the second hang on a bad node last 40 minutes. It now stays at 10 if the exam has shown a stopped rank, or a node without its files. A rank that is merely in the kernel may be writing a large file, so it still gets the longer time.
 
 A job with `--sizes` would shrink sooner than use an evicted node. With a doubtful case, a stalled file could thus cost it a spare after all. Such a node is avoided at that price only until the job gets on.
+
+## A strike that outlived its run
+
+A test ran a failing program twice with `--max-failures 1`. The first run's crash was still on record, so the second evicted the node and launched again. A run that gives up has put its failures down to the program, and now forgets their strikes.

@@ -111,9 +111,14 @@ func (j *Judge) Launched(slots []string) {
 	j.pace.restart()
 }
 
-// Abandon clears the nodes that are on trial, since the job fails as before.
+// Abandon clears the nodes that are on trial, since the job fails as before. Its failures count against no node in a later run.
 func (j *Judge) Abandon() {
 	j.conclude(j.trials(isFailure), pb.Blame_CLEARED, "the job fails without it too")
+	for _, node := range j.loop.struck {
+		if d := j.cases[node]; d != nil && !IsEvicted(d.Blame) {
+			delete(j.cases, node)
+		}
+	}
 	j.loop = loop{}
 }
 

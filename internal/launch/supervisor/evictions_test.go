@@ -478,3 +478,14 @@ func TestAJobThatMeetsSuchANodeAtOnceGetsOneMoreAllocation(t *testing.T) {
 		stored = w.s.History().Blames
 	}
 }
+
+func TestARunThatGivesUpLeavesNoStrikeForTheNext(t *testing.T) {
+	var stored []*pb.Blame
+	for range 2 {
+		w := newWard(0, 1, stored)
+		w.s.MaxFailures = 1
+		w.run(illness{crashes: inSlot(1, 0)}, day)
+		require.Equal(t, 1, w.launches, w.events)
+		stored = w.s.History().Blames
+	}
+}
