@@ -22,3 +22,5 @@ A rerun's own first question used to count as supervision, which would have kept
 | Suspended, and run again elsewhere | refused | resumes after 40 s |
 
 **Cost.** A launcher that is suspended for over 30 s now costs a relaunch. A second `kedge run` on a job in use is refused up to 5 s later. After a kill, the agents stay some seconds even with nothing to drain.
+
+The first full test run showed one more. The launcher's Go tests ended by killing `kedge run`, and one then failed to remove a directory in which the agents were still draining. They now end all that their command has started.

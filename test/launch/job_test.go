@@ -1,6 +1,7 @@
 package launch_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/base/proc"
 	"halyard.example/kedge/internal/lab/ocean"
+	"halyard.example/kedge/internal/launch/leftovers"
 	"halyard.example/kedge/internal/launch/local/localtest"
 	"halyard.example/kedge/reader"
 	"halyard.example/kedge/test/testenv"
@@ -36,6 +39,8 @@ func model(t testing.TB, flags ...string) []string {
 func start(t testing.TB, args ...[]string) *job {
 	j := &job{TB: t, cmd: testenv.Command(t, localtest.Binary(t), slices.Concat(args...)...), done: make(chan struct{})}
 	j.cmd.Stdout, j.cmd.Stderr = &j.events, &j.messages
+	mark := rand.Text()
+	j.cmd.Env = append(j.cmd.Env, markVariable+"="+mark)
 	require.NoError(t, j.cmd.Start())
 	go func() {
 		defer close(j.done)
@@ -43,12 +48,30 @@ func start(t testing.TB, args ...[]string) *job {
 	}()
 	t.Cleanup(func() {
 		_ = j.cmd.Process.Kill() // it has usually exited
+		endMarked(t, mark)
 		<-j.done
 		if t.Failed() || testing.Verbose() {
 			t.Log(j.said())
 		}
 	})
 	return j
+}
+
+// markVariable tells the processes that one command has started.
+const markVariable = "TEST_COMMAND"
+
+// endMarked returns once those have gone. The agents of a `kedge run` that was killed stay to drain, and would write in a directory that is being removed.
+func endMarked(t testing.TB, mark string) {
+	var found []proc.ID
+	leftovers.End(func(p leftovers.Process) bool {
+		if p.Getenv(markVariable) != mark {
+			return false
+		}
+		found = append(found, p.ID)
+		return true
+	}, 0)
+	gone := func() bool { return !slices.ContainsFunc(found, func(id proc.ID) bool { return !id.Ended() }) }
+	require.Eventually(t, gone, hangLimit, 10*time.Millisecond, "a killed process stays")
 }
 
 func words(text string, more ...string) []string { return append(strings.Fields(text), more...) }
