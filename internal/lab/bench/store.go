@@ -38,7 +38,10 @@ func (c *Config) servers() []string {
 func (t *trial) openStore() {
 	t.placeStore()
 	if t.meet(); t.hosts.first && t.isKedge() {
-		t.check(setup.InitAt(t.ctx, t.store))
+		// An earlier release refuses a store that this one has made. The earliest have no such command.
+		if complete(t.ctx, t.dir, t.kedge(), "init", t.store) != nil {
+			t.check(setup.InitAt(t.ctx, t.store))
+		}
 		if len(t.servers()) == 0 && t.dropsRoot() {
 			t.check(filepath.WalkDir(t.store, func(path string, _ os.DirEntry, _ error) error { return os.Lchown(path, nobody, nobody) }))
 		}
