@@ -49,7 +49,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Lanes: a format for AVX2](codec-lanes.md) | Stands |
 | [Compressing a snapshot at once](compress-first.md) | **Partly.** Every snapshot is now compressed at once, in one pass: [tiles](tiles.md), [sealed-chunks](sealed-chunks.md). |
 | [Decoding a chunk before it is stored](proven-chunks.md) | **Partly.** The check is now part of the burst: [tiles](tiles.md), [sealed-chunks](sealed-chunks.md). |
-| [A burst in one pass](tiles.md) | Stands |
+| [A burst in one pass](tiles.md) | **Partly.** The agent now also reads straight from a rank that lends its core: [a-save-on-full-nodes](a-save-on-full-nodes.md). |
 | [One owner for a node's bytes](sealed-chunks.md) | Stands |
 
 ## Copies between nodes
@@ -91,6 +91,9 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [One clock for the whole job](one-clock.md) | Stands |
 | [A burst on all cores, and paced work on one](free-core.md) | Stands |
 | [An idle cluster that a coupled job does not feel](quiet-cluster.md) | Stands |
+| [A hushed agent](a-hushed-agent.md) | Stands |
+| [A save on full nodes](a-save-on-full-nodes.md) | Stands |
+| [A drain that rests](a-drain-that-rests.md) | Stands |
 | [A drain to S3 on the longest beat](a-drain-to-s3-on-one-beat.md) | Stands |
 | [What a slow drain costs a full node](cheap-drain.md) | **Replaced**. The test store's own protocol went with [a-test-store-that-speaks-s3](a-test-store-that-speaks-s3.md). |
 
