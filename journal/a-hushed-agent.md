@@ -36,7 +36,7 @@ An agent is hushed while its node is full and the ranks want their cores at leas
 The last two rows are three trials of 20 s each, in turns with 0.6.0. The five changes were timed only together; the shares above bound each one's gain.
 A model that had not written the code froze a hushed node, which was noticed in 1.7 to 2.1 s, and a hushed leader, in 1.8 s.
 
-**The benchmark's idle window changed too.** Its 3 s came just after the start, which has 12 to 25 ms of work that never comes again. That read as 0.4 to 0.8%. `--idle 20s` still counts some of it, for both builds.
+**The benchmark's idle window changed too.** Its 2 or 3 s came just after the start, which has 12 to 25 ms of work that never comes again. That read as 0.4 to 0.8%. `--idle 20s` still counts some of it, for both builds.
 
 ## What stands in the way
 In one trace an ordinary beat cost the job 0.6 ms, and every fifth 2.4 to 3.2, for the leader's step and the lease. So nearly all that is left is the leader's, and a job with a spare node has its leader there. The benchmark has no such node.
