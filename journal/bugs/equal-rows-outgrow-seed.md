@@ -13,3 +13,5 @@ Script: `test/e2e/outputs/equal-rows-outgrow-seed.sh`. A model found it, as a te
 **The fix.** That test was built, with a relaunch in place of the refusal. Rows that repeat have no header, so a bare launch is right whether the unit appends or not, and nobody need be asked.
 
 **What remains.** Unequal saved rows that come again exactly once, and are followed by others, still pass for the seed. See [observing instead of guessing](../observing-users-files.md).
+
+**What the fix broke.** A model that tested it found that a right program which opens its file with `status='old'` could not run without that file, and so was stopped for good: `test/e2e/outputs/equal-rows-lose-old-file.sh`. Such a launch now begins with an empty file. A program that has read its rows may need them, so it is not doubted, and neither is any on a file system that records no reads.

@@ -2,8 +2,14 @@
 
 Script: `test/e2e/watch/fixed-name-packed-after-its-last-set.sh`. A model found it, while it fixed [the case of numbered names](month-packed-after-its-last-set.md). It shows in the same way.
 
-**Why it stayed open.** If the file is put back for a program that does not move it again, the next month is added to it, and its rows come twice.
+**Why it is open.** If the file is put back for a program that does not move it again, the next month is added to it, and its rows come twice.
 
-**The design that was planned.** Keep the spare, and note in the record that the file left after the set with no later record. Refuse to restore such a set until a flag says whether the program moves the file again when it resumes.
+**The design to build.** Keep the spare, and note in the record that the file left after the set with no later record. Refuse to restore such a set until a flag says whether the program moves the file again when it resumes.
 
-**The fix.** No flag was needed. The file is put back on trial (`watched/ended.go`), which also replaces the rule for numbered names. `test/e2e/watch/month-on-trial.sh` has the program that does not move it again, and `test/e2e/watch/many-months-on-trial.sh` has five such outputs. See [observing instead of guessing](../observing-users-files.md).
+**An attempt that was not kept.** The commit "watched: put ended months on trial, and listen to the outputs' names" put the file back, and launched again without it if the program added a later record. The script passed, but two programs that 0.6.0 ran rightly did not. See [the trial](../observing-users-files.md#a-file-that-ends-at-a-set-went-back-on-trial).
+
+| Script in `test/e2e/watch` | What the trial did |
+|---|---|
+| `month-on-trial-has-no-rows.sh` | The next month had no record, so the trial never failed, and the old month was renamed as the new one, with status 0. |
+| `month-on-trial-is-opened-anew.sh` | The program emptied the month that was put back, or could not create its file, and the job ended with 70. |
+| `month-on-trial.sh`, `many-months-on-trial.sh` | Both were right, for one more launch. |

@@ -54,6 +54,7 @@ struct feed {
   bool was_open;         /* the program had the file open at the restore */
   struct timespec modified; /* the program's file, at the restore */
   struct mark seen;      /* the program's file, when it was last measured */
+  bool repeats;          /* it is only doubted, since its rows repeat: see seed.c */
   bool rewritten;        /* it has been refused for that, which later rows could hide */
   bool running;          /* its note has been made */
   int fd;                /* of that file, while a copy is unfinished */

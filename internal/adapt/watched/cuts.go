@@ -85,6 +85,7 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 	var doubt unclearLine
 	var next string
 	before, hasRecord := at.newest, at.newest != ""
+	isHidden, previous := isLink(path), int64(-1)
 	// A line that only looks like a later record is given away by those after it, so the search goes on to the end.
 	end, err := o.scan(io.NewSectionReader(f, 0, info.Size()), at.Bytes, func(r rowStart) bool {
 		offset, found, label, printed := r.offset, r.key, r.label, r.printed
@@ -95,7 +96,7 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 			}
 			hasRecord = offset >= known.launched
 		}
-		fell, again := found < before, found == before
+		fell, again, follows := found < before, found == before, before != ""
 		before = found
 		switch {
 		case offset < known.launched:
@@ -107,9 +108,10 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 			at.beside.pass(printed, found == at.newest)
 			at.newest = found
 		}
-		if wrong == nil && again {
-			wrong = w.hiding.checkRepeat(o, label)
+		if wrong == nil && follows {
+			wrong = w.hiding.checkRecord(o, isHidden, label, again, func() bool { return isCopy(f, previous, offset) })
 		}
+		previous = offset
 		if found > key && !c.Proven {
 			c.Offset, c.Proven, next = offset, true, printed
 		}
@@ -145,7 +147,9 @@ func (w *watcher) findCuts(key string) (r report, err error) {
 		}
 	}
 	r.Cuts, w.unproven = map[string]cut{}, marks{}
-	for path := range paths {
+	all := slices.Sorted(maps.Keys(paths))
+	isPlain := func(path string) bool { return !isLink(path) }
+	for _, path := range slices.Concat(where(all, isLink), where(all, isPlain)) { // hidden files show what the program itself writes
 		c, err := w.findCut(path, key)
 		if code := errcode.CodeOf(err); err != nil && (code == errcode.Invalid || code == errcode.Unsafe || errors.Is(err, errIntruder)) {
 			return r, err

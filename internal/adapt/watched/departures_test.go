@@ -30,12 +30,18 @@ func TestOnlyASetThatBeganDuringAnOutputsLifeNeedsIt(t *testing.T) {
 	}
 }
 
-func TestARepeatedLabelIsAnIntrudersUnlessAHiddenFileHasOne(t *testing.T) {
+func TestARecordIsAnIntrudersIfItIsACopyAndTheHiddenFilesRepeatNoLabel(t *testing.T) {
 	m := monthsMatcher(t)
-	require.NoError(t, hiding{}.checkRepeat(fileOf(m, "hist.1"), "7"), "no node has been lost")
+	repeat := func(h hiding, isCopy bool) error {
+		return h.checkRecord(fileOf(m, "hist.2"), false, "7", true, func() bool { return isCopy })
+	}
+	require.NoError(t, repeat(hiding{}, true), "no node has been lost")
 	h := newHiding("run-2", m, m.dirs())
-	require.ErrorIs(t, h.checkRepeat(fileOf(m, "hist.1"), "7"), errIntruder)
-	require.NoError(t, os.Symlink("hidden", "hist.1"))
-	require.NoError(t, h.checkRepeat(fileOf(m, "hist.1"), "7"))
-	require.NoError(t, h.checkRepeat(fileOf(m, "hist.2"), "9"))
+	require.NoError(t, repeat(h, true), "nothing is known of the program")
+	require.NoError(t, h.checkRecord(fileOf(m, "hist.1"), true, "5", false, nil))
+	require.NoError(t, repeat(h, false), "it is another row of that step")
+	require.ErrorIs(t, repeat(h, true), errIntruder)
+	require.NoError(t, h.checkRecord(fileOf(m, "hist.1"), true, "5", true, nil))
+	require.NoError(t, h.checkRecord(fileOf(m, "hist.1"), true, "6", false, nil))
+	require.NoError(t, repeat(h, true))
 }

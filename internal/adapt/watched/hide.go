@@ -1,10 +1,12 @@
 package watched
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -35,7 +37,7 @@ const (
 type hiding struct {
 	name    string          // kedge-live-ID
 	dirs    []string        // the shared ones that have outputs
-	repeats map[string]bool // the patterns whose hidden files have had two records of one label
+	repeats map[string]bool // by pattern, once a hidden file has had two records: whether any two had one label
 }
 
 func newHiding(run string, m matcher, shared []string) hiding {
@@ -139,16 +141,31 @@ func unhidden(path string) string {
 	return path
 }
 
-// checkRepeat takes a record with the label of the one before it. An old rank computes the same steps as the live one,
-// so whatever it adds to a file that the launch has begun makes a label fall or repeat. The next launch hides that file.
-func (h hiding) checkRepeat(file outputFile, label string) error {
-	if !slices.Contains(h.dirs, file.dir) || h.repeats[file.text] {
-		return nil
-	} else if isLink(file.path) {
-		h.repeats[file.text] = true
-		return nil
+// checkRecord takes each record of a launch that follows another, and says whether it has the same label. An old rank computes the same steps as
+// the live one, so it adds a copy of a record to a file that the launch has begun. The next launch hides that file.
+// A repeat counts only if the pattern's hidden files, which no old rank can reach, have records and no repeat.
+func (h hiding) checkRecord(file outputFile, isHidden bool, label string, again bool, isCopy func() bool) error {
+	repeats, isKnown := h.repeats[file.text]
+	switch {
+	case !slices.Contains(h.dirs, file.dir):
+	case isHidden:
+		h.repeats[file.text] = repeats || again
+	case again && isKnown && !repeats && isCopy():
+		return fmt.Errorf("%w: %s has the record of %s twice", errIntruder, file.path, label)
 	}
-	return fmt.Errorf("%w: %s has two records of %s", errIntruder, file.path, label)
+	return nil
+}
+
+// isCopy reports whether the bytes from last to next come again at next. It is true if the last record's place is not known.
+func isCopy(f io.ReaderAt, last, next int64) bool {
+	if last < 0 {
+		return true
+	}
+	const most = 4096
+	first, second := make([]byte, min(next-last, most)), make([]byte, min(next-last, most))
+	_, unread := f.ReadAt(first, last)
+	_, err := f.ReadAt(second, next)
+	return unread == nil && err == nil && bytes.Equal(first, second)
 }
 
 // checkRenamed fails if the program has renamed a hidden output, and a later file has then been renamed over it, as by an old rank that ends the same month.

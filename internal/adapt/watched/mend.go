@@ -34,7 +34,7 @@ func (m *mender) restore(key string, covered func(path string) bool) error {
 	}
 	for _, output := range where(sorted(outputs), w.matcher.isOutput) {
 		if err == nil {
-			err = m.mend(output, key)
+			err = m.mend(output)
 		}
 	}
 	if w.saved != nil && err == nil {
@@ -56,7 +56,7 @@ func (m *mender) say(notes []string, err error) error {
 }
 
 // mend puts a spare in the place of an output that lacks its saved rows.
-func (m *mender) mend(output, key string) error {
+func (m *mender) mend(output string) error {
 	refreshName(output) // another node may have packed it
 	dir, err := sparesDir(output)
 	if err != nil || inArchive(dir) {
@@ -75,9 +75,6 @@ func (m *mender) mend(output, key string) error {
 		}
 	}
 	for _, path := range paths {
-		if m.node.endings.claims(m.node, output, path, key) {
-			continue
-		}
 		whole, _, unread := markOf(path, stampOf(path).Bytes)
 		m.redundant[path] = unread == nil && (whole.Bytes == 0 || whole.describes(output))
 	}

@@ -160,7 +160,6 @@ func (w *watcher) prepare(o order) (r report, err error) {
 		named := w.matcher.matchesAny(w.saved.Patterns.Output)
 		covered, key = func(path string) bool { return named(path) && utf8.ValidString(path) }, w.matcher.naming.key(w.saved.Label)
 		maps.Copy(marks, w.saved.Marks)
-		w.endings.choose(marks, w.saved.Instead)
 		w.retireFirst()
 	}
 	stale := map[string][]string{}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +14,7 @@ import (
 
 // A program may rename or pack an output, as at a month's end, before the set that counts its rows has been saved.
 // So the watcher holds each output open, and makes a spare of one that leaves its name with records from both sides of a set.
-// It does the same for a file that ends at a set, since the program may pack that file only as it begins the next. See ended.go.
+// It does the same for a file of a series that ends at a set, since the program may pack that file only as it begins the next.
 
 // rotations has the outputs in one node's care.
 type rotations struct {
@@ -34,9 +35,7 @@ func (r *rotations) look() (err error) {
 		_, isListed := slices.BinarySearch(paths, path)
 		if gone, replaced := unlisted == nil && !isListed, unseen == nil && !os.SameFile(was, now); gone || replaced {
 			delete(r.held, path)
-			// A set may have come just before the move.
-			err = cmp.Or(err, r.node.lister.list(), r.node.endings.judge(r.node, path, fmt.Sprint("/proc/self/fd/", f.Fd())))
-			delete(r.node.endings, path)
+			err = cmp.Or(err, r.node.lister.list()) // a set may have come just before the move
 			r.keep(path, f)
 			delete(r.node.marked, path) // a new file may now get its inode's number
 			f.Close()
@@ -56,21 +55,12 @@ func (r *rotations) look() (err error) {
 
 // cover follows the marking of a set's outputs, and has their rows in spares.
 func (r *rotations) cover(key string) (against string, err error) {
-	if err := cmp.Or(r.node.hiding.checkAdmitted(), r.look()); err != nil || r.node.stayed != nil {
-		return "", cmp.Or(err, r.node.stayed)
+	if err := cmp.Or(r.node.hiding.checkAdmitted(), r.look()); err != nil {
+		return "", err
 	}
-	// A file has not ended at a set if the next one under its name has rows from before that.
-	for output, m := range r.node.marks {
-		for _, c := range r.node.spares.of[output] {
-			if slices.Contains(c.endsAt, key) && fileOf(r.node.matcher, output).lastRecord(m.Bytes).key != "" {
-				delete(c.lengths, key)
-			}
-		}
-	}
+	r.countEnded(key)
 	if unkept := r.node.spares.cover(key, r.node.marks); unkept != nil {
 		against = unkept.Error() // there may be room for a later set
-	} else {
-		r.node.endings.carry(&r.node.spares, key)
 	}
 	return against, nil
 }
@@ -93,15 +83,22 @@ func (r *rotations) keep(output string, f *os.File) {
 		c.lengths[keys[i]], c.until, bytes = math.MaxInt64, keys[i], math.MaxInt64
 	}
 	opened := fmt.Sprint("/proc/self/fd/", f.Fd())
-	for _, key := range r.setsOutlived(opened, keys) {
-		if r.outlived[key] = append(r.outlived[key], output); unread == nil && records > 0 {
-			c.lengths[key], c.endsAt, c.until, bytes = end, append(c.endsAt, key), key, end
-		}
+	outlived := r.setsOutlived(opened, keys)
+	for _, key := range outlived {
+		r.outlived[key] = append(r.outlived[key], output)
 	}
+	if unread == nil && records > 0 && len(outlived) > 0 && isNumbered(fileOf(m, output)) {
+		c.endsAt, c.until, bytes = outlived, slices.Max(outlived), end
+	}
+	c.wanted = bytes
 	counted, _, _ := markOf(opened, bytes)
 	if isBack := counted.Bytes == bytes && counted.describes(output); bytes > 0 && !isBack && r.node.spares.add(output, c) == nil {
 		_ = c.fill(opened, counted)
 	}
+}
+
+func isNumbered(file outputFile) bool {
+	return file.isSeries() && dateInName.MatchString(filepath.Base(file.path))
 }
 
 // setsOutlived returns those of the sorted keys whose sets were begun while a file still had its name.
@@ -121,4 +118,24 @@ func (r *rotations) setsOutlived(opened string, keys []string) (outlived []strin
 		}
 	}
 	return outlived
+}
+
+// countEnded has a set count each file that ended at it, if the program has since gone on to another name of that series.
+// A name that is used again is left out: its program might not move it a second time, and would add the next month to it.
+func (r *rotations) countEnded(key string) {
+	w, all := r.node, newSeries(r.node.matcher)
+	hasLeft := func(c *spare) bool { return c.lengths != nil }
+	for path := range w.marks {
+		if !slices.ContainsFunc(w.spares.of[path], hasLeft) {
+			all.goesOnTo(located{path: path}, w.spans[path])
+		}
+	}
+	for output, copies := range w.spares.of {
+		_, isUsedAgain := w.marks[output]
+		for _, c := range copies {
+			if !isUsedAgain && slices.Contains(c.endsAt, key) && all.newest[all.idOf(located{path: output})] > key {
+				c.lengths[key] = c.wanted
+			}
+		}
+	}
 }

@@ -30,7 +30,6 @@ import (
 type spares struct {
 	of       map[string][]*spare // by output, oldest first
 	marks    marks               // of the set that is about to be saved
-	instead  marks               // of what has taken the names of those that ended at it
 	needless bool                // the program has exited with 0
 }
 
@@ -41,6 +40,7 @@ type spare struct {
 	until   string           // the key of the newest set that counts it
 	lengths map[string]int64 // if it was made as its output left its name: at each set that it spans, by key
 	endsAt  []string         // and the sets that came between its last record and that moment
+	wanted  int64            // and the bytes that it should hold
 	lasting bool             // it may be the only copy of its rows, so it is put aside and not deleted
 }
 
@@ -188,13 +188,9 @@ func (s *spares) keep(output, key string, m mark) error {
 // takes the place of whatever has that name now.
 func (s *spares) cover(key string, present marks) error {
 	moved, allowance := marks{}, int64(math.MaxInt64)
-	s.instead = marks{}
 	for output, all := range s.of {
 		for _, c := range all {
 			if bytes, spans := c.lengths[key]; spans {
-				if delete(s.instead, output); slices.Contains(c.endsAt, key) {
-					s.instead[output] = present.markOrNone(output)
-				}
 				m, _, _ := markOf(c.path, bytes)
 				if moved[output] = m.further(c.path, &allowance); c.holds.Bytes < bytes || m.Bytes != bytes {
 					return fmt.Errorf("the program has moved or packed %s, and its rows could not be copied; "+
@@ -204,8 +200,7 @@ func (s *spares) cover(key string, present marks) error {
 		}
 	}
 	for output, m := range present {
-		_, replaced := moved[output]
-		if _, mayReturn := s.instead[output]; !replaced || mayReturn {
+		if _, replaced := moved[output]; !replaced {
 			if err := s.keep(output, key, m); err != nil {
 				return err
 			}

@@ -20,9 +20,8 @@ type monthly struct {
 	w           *watcher
 	step, saved int
 	marks       marks // of the checkpoint
-	instead     marks
-	saving      int  // the set that has its spares, or 0
-	committed   bool // and is saved, but not released
+	saving      int   // the set that has its spares, or 0
+	committed   bool  // and is saved, but not released
 }
 
 const monthSteps, monthlySetEvery = 7, 3
@@ -64,7 +63,7 @@ func (j *monthly) launch() error {
 	var err error
 	w.matcher, err = w.compile()
 	require.NoError(j, err)
-	w.saved = &record{Patterns: savedPatterns{w.Restart, w.OutputFiles()}, Label: strconv.Itoa(j.saved), Marks: j.marks, Instead: j.instead}
+	w.saved = &record{Patterns: savedPatterns{w.Restart, w.OutputFiles()}, Label: strconv.Itoa(j.saved), Marks: j.marks}
 	require.NoError(j, os.WriteFile(w.sign("."), nil, 0o600))
 	if j.w != nil {
 		j.w.departures.close()
@@ -73,13 +72,6 @@ func (j *monthly) launch() error {
 	j.w, j.step, j.saving, j.committed = w, j.saved, 0, false
 	if _, err = w.prepare(order{Shared: []string{"."}}); err == nil {
 		_, err = w.observe(stepKey(j.saved), nil)
-	}
-	if err == nil && w.endings["log"] != nil { // this program does not move the month again, so its trial costs a launch
-		require.Zero(j, j.saved%monthSteps, "only a month that ends at the set is on trial")
-		j.advance()
-		require.NoError(j, w.trials.judge())
-		require.ErrorContains(j, w.stayed, "the next launch begins without that file")
-		return j.launch()
 	}
 	return err
 }
@@ -112,7 +104,7 @@ func (j *monthly) save() {
 		require.NoError(j, err)
 		j.saving, j.committed = 0, false
 	case j.saving > 0:
-		j.saved, j.marks, j.instead, j.committed = j.saving, j.w.spares.marks, j.w.spares.instead, true
+		j.saved, j.marks, j.committed = j.saving, j.w.spares.marks, true
 	case set > j.saved && exists("log"):
 		found, err := j.w.findCuts(stepKey(set))
 		require.NoError(j, err)

@@ -42,13 +42,13 @@ func (t *trials) note(all marks, key string) (err error) {
 			}
 			all[path] = o.mark
 		}
-		if _, wasFinished := t.node.saved.Finished[path]; wasFinished && !t.node.Flushed && t.node.endings[path] == nil {
+		if _, wasFinished := t.node.saved.Finished[path]; wasFinished && !t.node.Flushed {
 			o.mark, o.finished = t.withLateRows(path, m, key)
 			m, all[path] = o.mark, o.mark
 		}
 		// The rewind reports a file that cannot be read.
 		firstRecord, _ := fileOf(t.node.matcher, path).eachRecord(0, func(rowStart) bool { return false })
-		o.bare = t.node.endings[path] != nil || m.Bytes > 0 && firstRecord >= m.Bytes
+		o.bare = m.Bytes > 0 && firstRecord >= m.Bytes
 		_, _ = fileOf(t.node.matcher, path).eachRecord(m.Bytes, func(r rowStart) bool {
 			if r.key > key && o.first.key == "" {
 				o.first = r
@@ -130,13 +130,6 @@ func (t *trials) begin(key string) (notes []string, err error) {
 
 // judge ends the trial of the outputs that pass it. One that has no new record yet may still be opened, so its trial goes on.
 func (t *trials) judge() error {
-	for path := range t.node.endings {
-		if t.node.rotations.held[path] == nil || stampOf(path).Inode == t.node.marked[path].Inode { // any other is judged as it is let go
-			if err := t.node.endings.judge(t.node, path, path); err != nil {
-				return err
-			}
-		}
-	}
 	for _, path := range slices.Sorted(maps.Keys(t.restored)) {
 		o := t.restored[path]
 		was, isSameFile := t.node.marked[path]

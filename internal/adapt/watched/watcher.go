@@ -44,8 +44,6 @@ type watcher struct {
 	trials     trials
 	rotations  rotations
 	spares     spares
-	stayed     error // set once one of the endings has failed its trial
-	endings    endings
 	departures *departures   // nil unless this node listens
 	begun      chan struct{} // a new output has been heard of
 	observing  bool          // the program may have started
@@ -85,7 +83,7 @@ func newWatcher() *watcher {
 	w.processes = func() []string { return processesOf(w.Run) }
 	w.rotations = rotations{node: w, held: map[string]*os.File{}, launched: map[uint64]mark{}, outlived: map[string][]string{}}
 	w.spares.of, w.spans = map[string][]*spare{}, spans{}
-	w.endings, w.begun = endings{}, make(chan struct{}, 1)
+	w.begun = make(chan struct{}, 1)
 	w.vacate = w.awaitLeavers
 	return w
 }
@@ -318,9 +316,7 @@ func (w *watcher) list(ended bool) (r report, err error) {
 		if err = cmp.Or(w.hiding.checkRenamed(w), w.rotations.look(), w.trials.judge()); err == nil && w.LostNodes && l.floor != "" {
 			_, err = w.findCuts(l.floor) // no save may follow the last rows
 		}
-		if err = cmp.Or(err, w.stayed); err == nil {
-			w.spares.dropNeedless()
-		}
+		w.spares.dropNeedless()
 	}
 	return r, cmp.Or(err, w.last.check(ended && q.top == l.floor))
 }

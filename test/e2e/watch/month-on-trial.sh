@@ -20,7 +20,6 @@ done
 SH
 run --ranks 1 --start-from none --watch 'restart.{step}' --done 'done.{step}' --check 'test -s "$1"' --output 'hist.txt={step} ' -- sh -e ../model.sh >"$T/log" 2>&1; status=$?
 cat "$T/log"
-control || grep -q "the next launch begins without that file" "$T/log" || wrong "the month was never on trial"
 rows=$(cat month.0 month.1 hist.txt | sed 's/ row//; s/# month /m/' | xargs)
 [ "$status $rows" = "0 m0 1 2 3 4 m1 5 6 7 8 m2 9" ] && right "status 0, and each month has its own rows"
 wrong "status $status, and the months have $rows"
