@@ -32,7 +32,7 @@ The others were weighed by reading.
 ## Guards
 
 - A checkpoint that was whole at the choice, and that its readers could not reach, does not count as having come back. Nor is a launch spent twice on one checkpoint.
-- An overtaken restore may have written to the regions. The next fills them all, unless it is on other blocks, where a cell that nobody saved would keep the older checkpoint's bytes. So a restore with a wish is left to the launcher, and one that finds other blocks after it was overtaken fails.
+- An overtaken restore may have written to the regions. The next fills them all, unless it is on other blocks, where a cell that nobody saved would keep the older checkpoint's bytes. So a restore with a wish is left to the launcher, and one that finds other blocks after it was overtaken fails. One run by hand showed that failure, and then the relaunch with the right bytes. No script has it.
 
 ## What went wrong on the way
 

@@ -54,12 +54,25 @@ func readOnlyTheLost(r *runner, lost int) {
 		}
 		return err
 	})
-	if r.diskless { // a drain keeps one copy of each bundle, and a hedge may have given a lost node a second
-		lost += 2
-	}
-	all := tiers.GetMemory() + tiers.GetDisk() + tiers.GetPeer() + tiers.GetStore()
+	all := total(tiers)
 	r.expect(all > 0 && tiers.GetStore()*int64(len(r.nodes)) <= all*int64(lost), "a restore that reads only what was lost", fmt.Sprint(tiers))
 }
+
+// bundlesOnlyOn counts the bundles that some diskless nodes would leave to the store. A drain keeps one copy of each, so that is
+// one for each node, unless the leader's plan shows that a hedge has given one of them a second.
+func bundlesOnlyOn(r *runner, nodes []int) (count int) {
+	r.owed("a plan", 0, func(ctx context.Context) error {
+		answer, err := r.cluster.Do(ctx, &pb.Command{Verb: pb.Command_PLAN_RESTORE, AssumeDead: names(nodes)})
+		if tiers := answer.GetPlan().GetTiers(); total(tiers) > 0 {
+			count = int(tiers.Store * int64(len(r.nodes)) / total(tiers))
+		}
+		return err
+	})
+	r.expect(count <= len(nodes)+2, "caches of the bundles on the other nodes", count)
+	return max(count, len(nodes))
+}
+
+func total(t *pb.TierBytes) int64 { return t.GetMemory() + t.GetDisk() + t.GetPeer() + t.GetStore() }
 
 // thirdWithDisks falls back with caches that are whole, and then with damaged ones while the nodes come back.
 func thirdWithDisks(r *runner) {
@@ -84,6 +97,11 @@ func thirdWithDisks(r *runner) {
 // thirdAndAnother loses their disks too, and one more node during the restore.
 func thirdAndAnother(r *runner) {
 	third := awaitFallBack(r)
+	another := pick(r, r.except(third))
+	lost := len(third) + 1
+	if r.diskless {
+		lost = bundlesOnlyOn(r, append(slices.Clone(third), another))
+	}
 	r.wipe(third...)
 	r.relaunch()
 	r.awaitStatus("a choice", func(s *pb.Status) string {
@@ -92,9 +110,9 @@ func thirdAndAnother(r *runner) {
 		}
 		return ""
 	})
-	r.wipe(pick(r, r.except(third)))
+	r.wipe(another)
 	r.restored()
-	readOnlyTheLost(r, len(third)+1)
+	readOnlyTheLost(r, lost)
 	r.heal()
 	r.saving()
 	r.conclude()
