@@ -244,7 +244,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A resumed launch finds its saved rows](seeding-a-launchs-file.md) | Stands |
 | [One opener for the notes beside users' files](one-opener-for-notes.md) | Stands |
 | [Trying to break the rules for users' files](breaking-the-rules-for-files.md) | Record |
-| [Observing what a program does to its files](observing-users-files.md) | Partly: the trial of a month was taken out. |
+| [Observing what a program does to its files](observing-users-files.md) | Partly: the trial of a month and the test for equal rows were taken out. |
 | [What the rules for outputs cost](what-the-rules-for-outputs-cost.md) | Record |
 
 ## Watched programs

@@ -2,11 +2,11 @@
 
 A model that [tested the rules for files](breaking-the-rules-for-files.md) left eight bugs open. In each, two programs leave the same files and need opposite treatment.
 No look at the bytes can tell them apart, so each fix here takes a new observation: what the kernel has recorded, or what the program does next.
-Six scripts now pass unchanged, and the fix of another was taken back. The eighth ends with 70 and not with 0. All runs were on one machine with ext4, and none on a network file system. Ways that a table does not call chosen were weighed, and not built.
+Five scripts now pass unchanged, and the fixes of two more were taken back. The eighth ends with 70 and not with 0. All runs were on one machine with ext4, and none on a network file system. Ways that a table does not call chosen were weighed, and not built.
 
 ## A file that ends at a set went back on trial
 
-This was built, and taken out again, so [its bug](bugs/fixed-name-packed-after-its-last-set.md) is open. A trial needs the program to show which kind it is, and one whose next month has no record never does. One that creates its file exclusively fails before it can. An emptied file, or a later set, could have been further signs, but each covers one program and leaves the next. The rule for numbered names is back. The rest of this section describes the trial.
+This was built, and taken out again, so [its bug](bugs/fixed-name-packed-after-its-last-set.md) is open. A trial needs the program to show which kind it is, and one whose next month has no record never does. A later set could have been a further sign, which was not tried. The rule for numbered names is back. The rest of this section describes the trial.
 
 One program packs its month at the step after the set, and does so again when it resumes. Another packs it in the set's own step, and does not.
 The restore puts the month back, and the record also has the mark of whatever took its name. If the program adds a later record to the month, a sign is left beside the spares, and the next launch takes the other mark.
@@ -62,7 +62,7 @@ Some of Kedge's own reads were missed at first, which only made the file bare. A
 | Hear reads through inotify | It misses those before the program opens Kedge. |
 
 For equal rows, a block that is reserved past the file's end would show gfortran's truncation within the last page. But an `ENDFILE` after an append drops it too, and would give a right program a second header.
-The test for rows that repeat can make no right program's header come twice, and was chosen.
+The test for rows that repeat can make no right program's header come twice, and was chosen. It was [taken out again](bugs/equal-rows-outgrow-seed.md), since right programs need their saved rows for other things.
 
 ## A numbered probe
 

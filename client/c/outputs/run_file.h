@@ -51,10 +51,8 @@ struct feed {
   void *sign;            /* see seed.c; NULL unless both files had rows at the restore */
   void *first_sign;      /* the same, in the file's first page */
   uint64_t sign_value;
-  bool was_open;         /* the program had the file open at the restore */
   struct timespec modified; /* the program's file, at the restore */
   struct mark seen;      /* the program's file, when it was last measured */
-  bool repeats;          /* it is only doubted, since its rows repeat: see seed.c */
   bool rewritten;        /* it has been refused for that, which later rows could hide */
   bool running;          /* its note has been made */
   int fd;                /* of that file, while a copy is unfinished */
@@ -258,7 +256,6 @@ int kdg_match_feed(struct run_file *b, char *text);
 bool kdg_set_sign(struct feed *f, int fd);
 void kdg_drop_sign(struct feed *f);
 bool kdg_was_begun_anew(const struct feed *f, const struct stat *info);
-bool kdg_may_repeat_seed(const struct run_file *b, const struct stat *info);
 bool kdg_has_only_new_rows(const struct run_file *b, const struct stat *info);
 int kdg_make_bare(const struct run_file *b, char *text); /* gives KEDGE_OK if that would change nothing */
 

@@ -25,14 +25,6 @@ static bool is_bare(const struct run_file *b) {
   return has_own_entry(bare);
 }
 
-/* Kedge makes the name a link to this if the program may need its file to exist. Each launch then begins with an empty one. */
-static const char EMPTY_FILE[] = "empty";
-
-static bool begins_empty(const struct run_file *b) {
-  char bare[RUN_FILE_PATH_BYTES], text[SEED_NOTE_BYTES] = "";
-  return kedge_read_note_link(kdg_name_beside(b, "bare", bare), text, sizeof text) && !strcmp(text, EMPTY_FILE);
-}
-
 int64_t kdg_seed_bytes(const struct run_file *b) {
   char text[SEED_NOTE_BYTES];
   return has_own_entry(b->seed_note) && kedge_read_note_link(b->seed_note, text, sizeof text) ? atoll(text) : NO_SEED;
@@ -83,8 +75,6 @@ int kdg_seed_launch(const struct run_file *b, bool resumed, char *text) {
     if (!symlink(number, b->seed_note) && (!bytes || copy_spare(b, spare, bytes))) code = bytes ? SEEDED : KEDGE_OK;
     else code = kdg_say(text, KEDGE_ESYSTEM, "cannot copy the %" PRId64 " saved bytes of the output \"%s\" for the launch: %s; make room for them, "
                         "or mend its file system", bytes, b->name, kdg_strerror(errno));
-  } else if (bytes && begins_empty(b)) {
-    copy_spare(b, spare, 0); /* if that fails, the program says so */
   }
   kdg_close(&spare);
   return code;
@@ -183,21 +173,6 @@ static bool is_unread(const struct run_file *b, const struct stat *info) {
   return recorded;
 }
 
-/* Nothing shows that a unit has written the saved rows over themselves and gone on. But rows that repeat have no header,
- * so a launch with an empty file is right whether the unit appends or not, unless the program reads them. */
-bool kdg_may_repeat_seed(const struct run_file *b, const struct stat *info) {
-  const struct feed *f = &b->feed;
-  char rows[2 * SHORT_SEED_BYTES];
-  bool has_first_rows = f->sign && f->taken == f->skipped && info->st_size > f->skipped;
-  if (!has_first_rows || f->was_open || b->unit <= DIRECT_UNIT || f->skipped > SHORT_SEED_BYTES) return false;
-  const size_t saved = (size_t)f->skipped;
-  ssize_t bytes = pread(f->fd, rows, 2 * saved, 0);
-  if (bytes <= f->skipped) return false;
-  bool repeats = memmem(rows + 1, (size_t)bytes - 1, rows, saved);
-  memcpy(rows + saved, rows, saved);
-  return (repeats || memmem(rows + 1, 2 * saved - 2, rows, saved)) && is_unread(b, info);
-}
-
 /* A formatted unit ends its file after whatever it writes, so no saved row follows a new first line. */
 static bool has_new_first_line(const struct run_file *b) {
   char line[SHORT_SEED_BYTES];
@@ -219,11 +194,10 @@ bool kdg_has_only_new_rows(const struct run_file *b, const struct stat *info) {
 /* Its first rows cannot be told from saved ones that it has copied, so this launch saves nothing. */
 int kdg_make_bare(const struct run_file *b, char *text) {
   char bare[RUN_FILE_PATH_BYTES];
-  kdg_name_beside(b, "bare", bare);
-  int fd = b->feed.repeats ? -1 : kdg_create_like(bare, -1);
-  if (b->feed.repeats ? symlink(EMPTY_FILE, bare) : fd < 0) return KEDGE_OK;
-  kdg_close(&fd), kdg_sync_directory(bare);
+  int fd = kdg_create_like(kdg_name_beside(b, "bare", bare), -1);
+  if (fd < 0) return KEDGE_OK;
+  close(fd), kdg_sync_directory(bare);
   kdg_say(text, KEDGE_EUNSAFE, "the program may have rewritten the saved rows of --output \"%s\" after its restore; run the job again. While %s exists, "
-          "each launch begins without those rows, and all that the program then writes is added, even a header", b->name, bare);
+          "each launch begins without that file, and all that the program then writes is added, even a header", b->name, bare);
   return kdg_ask_for_relaunch(text), KEDGE_EUNSAFE;
 }

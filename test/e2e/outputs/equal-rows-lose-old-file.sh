@@ -1,7 +1,7 @@
 #!/bin/bash
 # A gfortran model appends a count of clipped cells, which is mostly 0, to a file of --output. When it resumes, it opens the file with status='old' and
 # position='append', after its restore. The job is run three times, for two steps each.
-# Wrong: the rows that repeat make Kedge launch it without the file, which it then cannot open. The job ends with 70, and so does each later run. Release 0.6.0 finishes it.
+# Wrong: the rows that repeat make Kedge launch it without the file, which it then cannot open. The job ends with 70, and so does each later run.
 # Right (promise 15): six rows. With CONTROL=1 the rows differ.
 # Needs: gfortran libopenmpi-dev.
 . "$(dirname "$0")/../../lib/lib.sh" run
