@@ -203,6 +203,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Several successors, and whose turn it is](several-successors.md) | Stands |
 | [Few calls to Slurm, and patience with it](calls-to-slurm.md) | Stands |
 | [The loss of `kedge run`, outside Slurm](losing-the-launcher.md) | Stands |
+| [Trying to break the launcher's new features](breaking-the-launcher.md) | Record |
 | [A hook for people](telling-people.md) | Stands |
 | [Why a hand-over stands still](standing-still.md) | Record |
 

@@ -11,3 +11,5 @@ Scripts: `late-successor-cancelled.sh` and `successors-start-together.sh`, in `t
 **A slip in the first version,** found by reading. If the controller did not answer at a SIGTERM, the holder took that for a cancel, even after a requeue. It now asks again, and records nothing without an answer. The script is `requeue-taken-for-cancel.sh`.
 
 **Another,** which a model found by testing it. The chain's end was dated when the model had exited, so a job that the user submitted straight after `kedge halt` was dismissed. It is now dated by the halt or the cancel itself, and a newer job stays even if it has started meanwhile. The script is `job-submitted-after-halt-dismissed.sh`.
+
+With the new rules, no script showed that a successor stays off if the job was cancelled and could record nothing. `cancelled-job-is-killed-first.sh` does.
