@@ -23,7 +23,9 @@ The first three are of one kind. Each fix for users' files [took a new observati
 - **`--sizes`** with a script under Slurm, two lost nodes and a relaunch, and with a node that died again as the job grew.
 - **Crashing nodes** under scripts, with `srun` and with `mpirun`, and with a daemon that held standard error.
 - **A launcher on `--hosts`** that was killed, paused for 45 s, or paused while the job went on elsewhere. The watched job had each row once, and its two launches never overlapped. A diskless job resumed too.
-- **`--notify`** sent `finished`, `gave-up`, `evicted` and `stalled` when it should.
+- **A hanging node** was evicted, and later took a dead node's place.
+- **All together:** a chain of one-minute allocations with two successors, `--sizes`, two crashing nodes and a lost one went through three hand-overs and finished.
+- **`--notify`** sent each of its five events when it should. A flag that cannot be parsed sends none.
 
 ## Wrong guesses
 
@@ -35,6 +37,7 @@ The first three are of one kind. Each fix for users' files [took a new observati
 
 - A `SIGTERM` to `kedge run` alone ends a chain and sends no event, whoever sent it.
 - A node that hangs during the stop for a relaunch is waited for, as at a halt.
+- Two bad nodes that get the same ranks in alternate allocations clear each other, so each allocation pays two relaunches.
 - After a job has finished, `kedge status` says so, and then tells the user to check `--store`.
 
 ## The manual and the changed tests
@@ -47,4 +50,4 @@ The two tests of a signal to a step, the test of the guards, and the Go tests of
 
 ## Not judged
 
-Slow and hanging nodes, stalled file systems, and nodes where no step can start were only read, apart from one hang that passed by itself. Nor were these tried: successors with `--time-min`, a site with accounting or a limit on calls, a launcher behind a cut in the network, the event `cannot-start`, ensembles, PBS, network file systems, and more than six nodes.
+The code for slow nodes, stalled file systems and nodes where no step can start was at most read. Nor were these tried: successors with `--time-min`, a site with accounting or a limit on calls, a launcher behind a cut in the network, ensembles, PBS, network file systems, and more than six nodes.
