@@ -43,7 +43,8 @@ class Hosts:
         self.lines: dict[str, list[Record]] = defaultdict(list)
         for host in self.agents:
             for line in read([host], "agent-*.log"):
-                self.lines[line["msg"]].append(line | {"host": host, "at": datetime.fromisoformat(line["time"]).timestamp()})
+                at = datetime.fromisoformat(line["time"]).timestamp()
+                self.lines[line["msg"]].append(line | {"host": host, "at": at})
 
     def logged(self, message: str, start: float, end: float) -> list[Record]:
         return [line for line in self.lines[message] if start <= line["at"] <= end]
@@ -52,7 +53,8 @@ class Hosts:
         """Say what the hosts did between two moments, on average."""
         total: Counter[str] = Counter()
         for gauges in filter(None, map(self.gauges.get, hosts)):
-            first, last = (gauges[min(bisect.bisect(gauges, t * 1e6, key=lambda g: g["us"]), len(gauges) - 1)] for t in (start, end))
+            moments = [gauge["us"] / 1e6 for gauge in gauges]
+            first, last = (gauges[min(bisect.bisect(moments, t), len(gauges) - 1)] for t in (start, end))
             seconds = (last["us"] - first["us"]) / 1e6
             total.update({key: max(0, last[key] - first[key]) for key in last})
             total.update(seconds=seconds, ticks=seconds * last["cores"] * TICKS_A_SECOND)
@@ -60,9 +62,11 @@ class Hosts:
             return "not measured"
         own, busy, stolen = (total[key] / total["ticks"] for key in ("own", "busy", "stolen"))
         sent, got, written = (total[key] / total["seconds"] / 1e6 for key in ("sent", "got", "written"))
+        resent, disk_busy = total["resent"] / max(1, total["segments"]), total["disk_ms"] / total["seconds"] / 1e3
         return (
-            f"cores {own:.0%} agents and ranks, {busy - own:.0%} other, {stolen:.0%} stolen; link {sent:.0f} MB/s out, {got:.0f} in, "
-            f"{total['resent'] / max(1, total['segments']):.1%} sent again; disk {written:.0f} MB/s, {total['disk_ms'] / total['seconds'] / 1e3:.0%} busy"
+            f"cores {own:.0%} agents and ranks, {busy - own:.0%} other, {stolen:.0%} stolen; "
+            f"link {sent:.0f} MB/s out, {got:.0f} in, {resent:.1%} sent again; "
+            f"disk {written:.0f} MB/s, {disk_busy:.0%} busy"
         )
 
     def print_phase(self, start: float, ends: Ends) -> None:
