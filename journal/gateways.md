@@ -49,6 +49,18 @@ Each column adds one change to the last.
 With the cube, a gateway went from 5 requests to 29 in one rung, and a look there cost 29 s at 37%. The other model, in `slots_test.go`, moved by at most 2 points, and none of its cases by more than 1 downward.
 So the aim of 90% on every try is met where the first rung is about right, and missed by up to 10 points where the first drain of a leader has to search.
 
+## 2,048 agents again
+With the shares and the cube, and nothing of the table's later columns, the same machines drained in 190 s (75%) and restored in 178 s (80%).
+
+- **The drain** lost about 32 s to two looks at 230 slots, as the model had said: from 20 s to 90 s it ended 630 bundles of a possible 1,000.
+- **The restore** ran at nearly the whole rate for 140 s, and then had a tail. The gateways ended between 131 s and 177 s. The drain had left 54 bundles on some stripes and 71 on the one that ended last, which alone need 158 s.
+  The stripes with the fewest had also ended their drain first. So their nodes had probably been hedged during those looks, and then passed over as slow.
+
+Two more changes followed. No cluster has run them.
+
+- A stream gives up its slot to a hedge only if it also lags behind those at its own gateway.
+- When the slots are cut, only gateways over their share shed streams, and one under its share gets new ones at once. It used to idle until the total had fallen. In the model that took a knee of 4 from 95% to 98%, no knee from 96% to 99%, and the worst run with a knee of 2 from 80% to 86%.
+
 ## A short drain to one server with a low knee
 Sixteen real agents of 70 MB on one server of 40 MB/s with a knee of 4 got only 56% for a drain, and 40% for a cold restore. A lone gateway begins at 9 streams with all their requests, and one sample is half of such a drain.
 

@@ -33,7 +33,9 @@ func (w *Work) drainBundles(k *pb.Checkpoint) {
 		if len(rivals) != 1 || rivals[0] != t || !w.streams.Lagging(t, w.tasks.All(), w.term.Now(), 2*w.fleet.Pace().Heartbeat) {
 			continue
 		}
-		if n := w.drainer(k, t.Bundle(), rivals); w.tasks.Busy() == w.tasks.SlotsInAll() && w.tasks.Busy() > 1 && n != nil && !w.failedLately(n) && t.Done() < t.Bundle().Bytes/2 {
+		full := w.tasks.Busy() == w.tasks.SlotsInAll() && w.tasks.Busy() > 1
+		yields := full && t.Done() < t.Bundle().Bytes/2 && !tasks.HeldBackByGateway(t, w.tasks.All(), w.term.Now())
+		if n := w.drainer(k, t.Bundle(), rivals); yields && n != nil && !w.failedLately(n) {
 			t.Node.NoteFailure(w.term.Now())
 			w.tasks.End(t, nil)
 		}
@@ -48,21 +50,22 @@ func (w *Work) drainBundles(k *pb.Checkpoint) {
 func (w *Work) beginBundles(k *pb.Checkpoint, running map[int][]*tasks.Task) {
 	begun := map[int]bool{}
 	fill := func(pick func(*pb.Bundle) *fleet.Node) {
+		free := w.tasks.SlotFreeForAny()
 		for _, position := range w.drainOrder(k) {
-			waits := !k.Written[position] && w.tasks.SlotFree() && len(running[position]) == 0 && !begun[position]
+			waits := free && !k.Written[position] && len(running[position]) == 0 && !begun[position]
 			if !waits || position == 0 && !w.mayDrainFirst(k) {
 				continue
 			}
 			if n := pick(k.Record.Bundles[position]); n != nil {
-				begun[position] = true
 				w.startDrain(k, position, n)
+				begun[position], free = true, w.tasks.SlotFreeForAny()
 			}
 		}
 	}
 	levels := w.tasks.Levels()
 	for _, level := range levels {
 		fill(func(b *pb.Bundle) *fleet.Node {
-			if n := w.writer(k, b, nil); n != nil && w.tasks.GatewayFree(n, level) {
+			if n := w.writer(k, b, nil); n != nil && w.tasks.SlotFreeFor(n, level) {
 				return n
 			}
 			return nil
@@ -73,7 +76,7 @@ func (w *Work) beginBundles(k *pb.Checkpoint, running map[int][]*tasks.Task) {
 	}
 	fill(func(b *pb.Bundle) *fleet.Node {
 		for _, h := range w.copies.OwnHolders(b) {
-			if n := h.Node; w.tasks.GatewayFree(n, levels[0]) && n.ShouldDrain() && w.tasks.Rested(n, pb.Task_DRAIN, 1) && !w.failedLately(n) {
+			if n := h.Node; w.tasks.SlotFreeFor(n, levels[0]) && n.ShouldDrain() && w.tasks.Rested(n, pb.Task_DRAIN, 1) && !w.failedLately(n) {
 				return n
 			}
 		}

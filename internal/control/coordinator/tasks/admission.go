@@ -69,13 +69,13 @@ func (ts *Tasks) grantTurns() {
 	for _, n := range granted {
 		turns.use(gatewayOf(n), 1)
 	}
-	if turns.busy < turns.limit() {
+	if ts.gateways.anyRoom(turns) {
 		// Neighbours by name share a rack's uplink, so turns go by a random number.
 		slices.SortStableFunc(waiting, func(a, b *fleet.Node) int { return cmp.Compare(a.Hello().Incarnation, b.Hello().Incarnation) })
 	}
 	for _, level := range ts.Levels() {
 		for _, n := range waiting {
-			if l := loadOf(n); turns.busy < turns.limit() && !l.granted && ts.gateways.hasRoom(turns, gatewayOf(n), level) {
+			if l := loadOf(n); !l.granted && ts.gateways.hasRoom(turns, gatewayOf(n), level) {
 				l.granted, l.grantedAt, l.read, l.reads = true, ts.term.Now(), 0, 0
 				granted = append(granted, n)
 				turns.use(gatewayOf(n), 1)
@@ -119,7 +119,7 @@ const shedBelow = 5
 // Otherwise a look at too many would slow the store for as long as a bundle takes.
 func (ts *Tasks) ShedDrains() {
 	for _, t := range slices.Backward(ts.tasks) {
-		if t.Kind == pb.Task_DRAIN && ts.slots.busy > ts.slots.limit() && t.Bundle().Bytes >= slotSample && t.done < t.Bundle().Bytes/shedBelow && !t.Checkpoint.InStore() {
+		if t.Kind == pb.Task_DRAIN && ts.gateways.isOverfull(ts.slots, t.gateway) && t.Bundle().Bytes >= slotSample && t.done < t.Bundle().Bytes/shedBelow && !t.Checkpoint.InStore() {
 			ts.End(t, nil)
 		}
 	}

@@ -48,13 +48,32 @@ func (ts *Tasks) Levels() []Level {
 	return []Level{math.Floor, math.Ceil}
 }
 
-// GatewayFree reports whether n's gateway has fewer tasks than its share.
-func (ts *Tasks) GatewayFree(n *fleet.Node, level Level) bool {
-	return ts.gateways.hasRoom(ts.slots, gatewayOf(n), level)
+// SlotFreeFor reports whether n may begin to use the store.
+func (ts *Tasks) SlotFreeFor(n *fleet.Node, level Level) bool {
+	return ts.readers == 0 && ts.gateways.hasRoom(ts.slots, gatewayOf(n), level)
 }
 
+// SlotFreeForAny reports whether that may be so of any node.
+func (ts *Tasks) SlotFreeForAny() bool { return ts.readers == 0 && ts.gateways.anyRoom(ts.slots) }
+
+// hasRoom gives a gateway the whole part of its share even while others still have too many. It would idle otherwise, and end last.
 func (g gateways) hasRoom(s *slots, gateway uint64, level Level) bool {
-	return float64(s.busyAt[gateway]) < level(g.share(gateway, s.limit()))
+	busy, share := float64(s.busyAt[gateway]), g.share(gateway, s.limit())
+	owed, spare := s.fixed == 0 && busy < math.Floor(share), s.busy < s.limit() && busy < level(share)
+	return owed || spare
+}
+
+func (g gateways) anyRoom(s *slots) bool {
+	for gateway := range g.nodes {
+		if g.hasRoom(s, gateway, math.Ceil) {
+			return true
+		}
+	}
+	return s.busy < s.limit()
+}
+
+func (g gateways) isOverfull(s *slots, gateway uint64) bool {
+	return s.busy > s.limit() && float64(s.busyAt[gateway]) > g.share(gateway, s.limit())
 }
 
 // Up to plainStreams at a gateway have one request each.

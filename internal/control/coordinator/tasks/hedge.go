@@ -52,6 +52,23 @@ func (s *Streams) Lagging(t *Task, tasks []*Task, now time.Time, unheard time.Du
 	return len(beside) == 0 || beatenAt(median(beside))
 }
 
+// HeldBackByGateway reports whether the other streams at t's gateway are nearly as slow, while some use another.
+// Its node is then not at fault, and the gateway needs the stream to work off its share.
+func HeldBackByGateway(t *Task, tasks []*Task, now time.Time) bool {
+	var rates []float64
+	elsewhere := false
+	for _, other := range tasks {
+		if other.Kind != pb.Task_DRAIN || other.ended || other.Node == t.Node {
+			continue
+		} else if other.gateway != t.gateway {
+			elsewhere = true
+		} else {
+			rates = append(rates, other.rateOf(other.done, now))
+		}
+	}
+	return elsewhere && len(rates) > 0 && hedgeGain*t.rateOf(t.done, now) > median(rates)
+}
+
 // feedsTheStore reports whether the store gets nearly as much from t as from a usual stream. A bundle that packs
 // worse than the rest then only seems slow, and would be as slow from any holder.
 func (s *Streams) feedsTheStore(t *Task, now time.Time) bool {

@@ -49,3 +49,14 @@ func TestABundleThatPacksBadlyIsNotHedged(t *testing.T) {
 		require.Equal(t, hedge, s.Lagging(slow, []*Task{slow}, now, 2*time.Second), "the store has taken %d", stored)
 	}
 }
+
+func TestAStreamOnACrowdedGatewayIsNotBlamed(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	stream := func(gateway uint64, done int64) *Task {
+		return &Task{Kind: pb.Task_DRAIN, Node: &fleet.Node{}, gateway: gateway, started: now.Add(-time.Minute), done: done}
+	}
+	slow := stream(1, 100)
+	require.True(t, HeldBackByGateway(slow, []*Task{slow, stream(1, 120), stream(2, 900)}, now))
+	require.False(t, HeldBackByGateway(slow, []*Task{slow, stream(1, 900), stream(2, 900)}, now))
+	require.False(t, HeldBackByGateway(slow, []*Task{slow, stream(2, 900)}, now))
+}

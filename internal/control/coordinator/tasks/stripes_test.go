@@ -45,17 +45,18 @@ func (m stripesModel) share(seed uint64) float64 {
 			s.step(time.Unix(1, 0).Add(elapsed), 4*time.Second)
 		}
 		for i := len(streams) - 1; i >= 0 && s.busy > s.limit(); i-- {
-			if st := streams[i]; m.bytes-st.left < m.bytes/shedBelow {
+			if st := streams[i]; g.isOverfull(s, uint64(st.stripe)) && m.bytes-st.left < m.bytes/shedBelow {
 				s.use(uint64(st.stripe), -1)
 				streams, queued = slices.Delete(streams, i, i+1), append(queued, st.stripe)
 			}
 		}
 		for _, level := range []Level{math.Floor, math.Ceil} {
-			for i := 0; i < len(queued) && s.busy < s.limit(); i++ {
+			room := g.anyRoom(s)
+			for i := 0; i < len(queued) && room; i++ {
 				if stripe := queued[i] % m.stripes; g.hasRoom(s, uint64(stripe), level) {
 					s.use(uint64(stripe), 1)
 					streams, queued = append(streams, &stripeStream{stripe, m.bytes, 0}), slices.Delete(queued, i, i+1)
-					i--
+					i, room = i-1, g.anyRoom(s)
 				}
 			}
 		}
