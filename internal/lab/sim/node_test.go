@@ -88,6 +88,7 @@ func (w *world) start(n *node) {
 	}
 	w.logf("start %s", n.name)
 	hello := &pb.Hello{Name: n.name, Domain: n.domain, Within: n.within(), Incarnation: w.rand.Uint64() | 1, ControlAddress: n.name, Allocation: w.allocation, Diskless: n.diskless, Disk: n.id, Settings: w.settings}
+	hello.Gateway = hello.Incarnation % max(1, w.gateways)
 	n.up = true
 	n.process = process{hello: hello, watcher: &epoch.Watcher{Hello: hello, Rand: w.rand, SpareBundles: w.spareBundles}, down: &pb.Down{}, tasks: map[uint64]*pb.TaskReport{}}
 	if a := n.allocation; a != nil {

@@ -37,6 +37,7 @@ var epochStart = time.Unix(1_800_000_000, 0)
 
 type world struct {
 	readsAhead bool     // its launcher has the nodes do so
+	gateways   uint64   // through which the nodes reach the store; 0 for one
 	slowReads  bool     // no read of the store ends
 	storeReads []uint64 // of bundles
 
