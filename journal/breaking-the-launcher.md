@@ -8,11 +8,15 @@ A model that had written none of the code read each change as it landed, guessed
 |---|---|---|
 | `month-on-trial-has-no-rows` | A month that was put back on trial got no later record, and the model renamed it as the next month. Both files had its rows, and the status was 0. | Right in 0.6.0 |
 | `equal-rows-lose-old-file` | Equal rows led to a launch without the file, which a gfortran unit with `status='old'` could not open. Every run then ended with 70. | Right before reads of the seed were observed |
+| `equal-rows-get-a-hole` | The first fix of that launched the model with an empty file. A stream that writes at each step's `POS` then got zeros in its output, with status 0. | The same |
+| `equal-rows-hidden-from-reader` | After that fix too, a model that read its file back found two rows of four, with status 0. | The same |
 | `rows-of-one-step-taken-for-old-rank` | After a lost node, two rows of one step were taken for an old rank's. It cost two launches. | Right in 0.6.0 |
 | `job-submitted-after-halt-dismissed` | A job that was submitted just after `kedge halt` left at once, and told nobody. | Right in 0.6.0 |
 | `model-bug-shrinks-job` | With `--sizes`, a rank 0 that crashed twice now and then got two sound nodes blamed, and halved the job. | The feature is new. |
 
-The first three are of one kind. Each fix for users' files [took a new observation](observing-users-files.md) for a proof, and a right program could give the same sign, or none. They were found by asking of each new rule which right program meets it. Random kills found none: twelve C++ and gfortran models with monthly files, killed in every other launch, all ended right.
+All seven scripts passed after the last fixes, on a busy machine. Two of the fixes were to take a rule back, so `fixed-name-packed-after-its-last-set` and `equal-rows-outgrow-seed` are open again.
+
+The first five are of one kind. Each fix for users' files [took a new observation](observing-users-files.md) for a proof, and a right program could give the same sign, or none. They were found by asking of each new rule which right program meets it. Random kills found none: twelve C++ and gfortran models with monthly files, killed in every other launch, all ended right.
 
 ## What held
 
@@ -31,7 +35,7 @@ The first three are of one kind. Each fix for users' files [took a new observati
 
 - That a preemption under a failing controller would pass for a cancel. The code that was read did that, but it had been mended by the time of the run.
 - That a model which opens its next month with `"w"` would be ended for emptying the month on trial, and that one which exits with no further set would escape the trial. Both ended right.
-- That ranks which disagreed on a step showed a fault. `ailing.c` names its meeting file by `KEDGE_RUN`, which a script's ranks in Slurm do not have, so it is unfit for such a test after a relaunch.
+- That ranks which disagreed on a step showed a fault. `ailing.c` names its meeting file by `KEDGE_RUN`, which a script's ranks in Slurm do not have, so it is unfit for such a test after a relaunch. Its ranks then drift apart and crash, so the runs of scripts under Slurm show only that the job got on and finished.
 
 ## Seen, and left
 
