@@ -74,4 +74,4 @@ After 5 s, no design could have made the copy. After the second of those rows, r
 
 ## Tests
 
-`repair_first_test.go` has stories for the early start, the order, the spare's link and the links that stay free. The scenario `loss-in-repair` loses a second of three holders while the repair is on a slow link, and then two more. The planted bugs `repair-slows-restore`, `repair-awaits-the-dead` and `repair-stops-at-two` are caught. A first plant, which called one copy enough, was missed, because the fetch that was under way went on from the last holder and so hid it.
+`repair_first_test.go` has stories for the early start, the order, the spare's link and the links that stay free. The scenario `loss-in-repair` loses a second of three holders while the repair is on a slow link, and then two more. The planted bugs `repair-slows-restore`, `repair-awaits-the-dead` and `repair-stops-at-two` are caught. A first plant, which called one copy enough, was missed, because the fetch that was under way went on from the last holder and so hid it. The second was missed in some runs under load, because the scenario guessed where the repair had gone, and any free partner may take it. The scenario now also asks what a restore would take without each pair of nodes.

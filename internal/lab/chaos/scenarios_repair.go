@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,7 @@ func lossInRepair(r *runner) {
 	r.wipe(partners[0])
 	r.heal()
 	r.settle()
+	outlastsAnyTwo(r, saved.ID)
 	r.wipe(partners[1], partnersOf(r, partners[1])[0])
 	r.heal()
 	status := r.awaitStatus("a leader that has heard all", func(s *pb.Status) string {
@@ -30,6 +32,22 @@ func lossInRepair(r *runner) {
 	})
 	r.expect(status.Choice == saved.ID, "the checkpoint to outlast a loss during its repair", status.Checkpoints)
 	r.conclude()
+}
+
+// outlastsAnyTwo asks what a restore would take without each pair of nodes, since a repair may go to any partner that is free.
+func outlastsAnyTwo(r *runner, id uint64) {
+	for i, first := range r.nodes {
+		for _, second := range r.nodes[:i] {
+			pair := names([]int{first, second})
+			var plan *pb.RestorePlan
+			r.owed("a plan", 0, func(ctx context.Context) error {
+				answer, err := r.cluster.Do(ctx, &pb.Command{Verb: pb.Command_PLAN_RESTORE, AssumeDead: pair})
+				plan = answer.GetPlan()
+				return err
+			})
+			r.expect(plan.GetId() == id, "the checkpoint to outlast any two nodes", fmt.Sprint(pair, plan))
+		}
+	}
 }
 
 func partnersOf(r *runner, node int) (partners []int) {
