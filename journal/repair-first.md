@@ -39,6 +39,8 @@ Seconds until the newest checkpoint has all of its copies. With a start-up of 3 
 
 That is 1.4 to 1.8 times the limit for a node, and 1.3 to 1.5 for a rack. From when the leader notices, it is the limit plus 0.4 to 0.5 s.
 
+Two more runs of each, with a start-up of 3 s and the later changes to saving, took 6.7 and 7.8 s for a node (1.6 and 1.9 times), and 11.0 and 11.2 s for a rack. 0.6.0 took 10.5 and 11.5 s, and 14.6 and 14.9 s.
+
 **The last row misses the aim, at 2.5 times.** The spare's copy adds no domain there, so the holder must send the bundle twice, and the restore goes first. Only passing chunks on from the spare as they come could avoid that. It was not built: it needs a spare in the very rack, or row, that has the other copy, and none in a better place.
 
 Each change by itself, by taking it out again. These are the seconds from when the leader noticed, with no start-up, in one run each.
