@@ -45,3 +45,6 @@ A look at the store, and a claim, now end only when the store has sent nothing f
 
 With 64 agents a start takes 4.5 to 8 requests a node, since the usher and the leader need about 300 whatever the size.
 At 2,048 nodes the lease of an allocation that was killed lasts 17.3 s, which no start can undercut.
+
+On 128 machines, 2,048 agents then started on a new store in 3.3 s with 6,643 requests, or 3.2 a node. A new allocation had joined after 19.5 s.
+When all five voters of 64 agents were killed, the rest were in a new epoch after 2 s and 337 requests. When they were frozen, it took 3 s and 256.

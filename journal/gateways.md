@@ -61,6 +61,8 @@ Two more changes followed. No cluster has run them.
 - A stream gives up its slot to a hedge only if it also lags behind those at its own gateway.
 - When the slots are cut, only gateways over their share shed streams, and one under its share gets new ones at once. It used to idle until the total had fallen. In the model that took a knee of 4 from 95% to 98%, no knee from 96% to 99%, and the worst run with a knee of 2 from 80% to 86%.
 
+With all changes, in single runs of real processes on a busy machine, 48 agents of 100 MB on four stripes with a knee of 4 drained at 94% and restored at 92%. 32 agents of 70 MB on one server with no knee got 98% both ways.
+
 ## A short drain to one server with a low knee
 Sixteen real agents of 70 MB on one server of 40 MB/s with a knee of 4 got only 56% for a drain, and 40% for a cold restore. A lone gateway begins at 9 streams with all their requests, and one sample is half of such a drain.
 
