@@ -17,7 +17,8 @@ func (w *world) noteBereft(d *pb.DurableEntry, key string) {
 
 // checkLastCopy holds an order to drop a copy of a kept checkpoint to what the store really has.
 // Nodes with little memory may be left with one copy, but not of a pin.
-func checkLastCopy(w *world, l *leader, n *node, bundle uint64) {
+// An order that was right when it was given may be repeated, until the leader knows better.
+func checkLastCopy(w *world, l *leader, n *node, bundle uint64, repeated bool) {
 	cat := l.group.cat
 	elsewhere := l.domains(func(up *pb.Up) bool { return up != l.heard[n] && holds(&pb.Bundle{Id: bundle}, false)(up) })
 	for _, k := range cat.Checkpoints {
@@ -26,7 +27,7 @@ func checkLastCopy(w *world, l *leader, n *node, bundle uint64) {
 			enough = 1
 		}
 		position := slices.IndexFunc(bundlesOf(w, k), func(b *pb.Bundle) bool { return b.Id == bundle })
-		if position < 0 || !k.Durable() || id <= cat.Released || elsewhere >= enough {
+		if position < 0 || !k.Durable() || id <= cat.Released || elsewhere >= enough || repeated && catalog.Secure(k) {
 			continue
 		}
 		if key := ledger.BundleKey(k.Dir, position, bundle); w.bereft[key] && w.files[key] == nil {

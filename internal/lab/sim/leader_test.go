@@ -55,7 +55,8 @@ type session struct {
 	downs                  []*pb.Down
 	nodeGone, leaderGone   bool
 	nodeWaits, leaderWaits int
-	joinedAt               int // the leader's commits by then
+	joinedAt               int      // the leader's commits by then
+	dropping               []uint64 // by the last orders
 }
 
 const patience = 30 // ticks of silence
@@ -228,8 +229,9 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 				}
 				for _, bundle := range down.Message.Orders.Drop {
 					checkSurplus(w, l, s.node, bundle)
-					checkLastCopy(w, l, s.node, bundle)
+					checkLastCopy(w, l, s.node, bundle, slices.Contains(s.dropping, bundle))
 				}
+				s.dropping = down.Message.Orders.Drop
 				checkHeard(w, l, down.Message)
 				s.downs = append(s.downs, down.Message)
 			}

@@ -151,6 +151,14 @@ func TestRareSeedsWithLittleMemory(t *testing.T) {
 	}
 }
 
+// In the first two, a node returns with a copy of what the others gave up for room, and the store has lost it since.
+// In the last, the purge comes while a dead node's order to drop stands.
+func TestACopyThatReturnsAfterAPurgeStays(t *testing.T) {
+	for _, s := range []uint64{1066, 1567, 739} {
+		require.Empty(t, newTightWorld(s, nil).violation, "seed %d", s)
+	}
+}
+
 func TestLittleMemoryCostsOnlyTime(t *testing.T) {
 	if *seed != 0 {
 		require.Empty(t, newTightWorld(*seed, func(line string) { t.Log(line) }).violation)
