@@ -41,3 +41,8 @@ By the formula alone, a drain of 1 ms would rest for 72 s, and hundreds of scrip
 - M is not learnt. An outage starts a new epoch, whose totals begin at zero.
 - The campaign's ranks sleep, so its drain costs nothing and never rests. It gains nothing and is charged nothing.
 - Rarer and larger beats for the drain were not tried.
+
+## Two seeds in 2,000
+The simulation with a resting drain failed twice. Both were faults of its model that its quicker store had reached, after a backup was put back, and in neither was the drain at rest.
+- Its operator answered the restore's question at random, picked a damaged checkpoint twice, and each time waited half a minute for another launch to fail. The error had named a whole one. The operator now follows that advice after a refusal, so the advice is tested too.
+- The checker did not know the gap with which `kedge clean` gives up copies that have no record, in a recovered store. It now accepts that only during a clean, with every node heard, and with whatever the job could go on from in the store.

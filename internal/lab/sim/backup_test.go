@@ -2,12 +2,14 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -19,6 +21,9 @@ type fork struct {
 	unknown []*fact // those from after the log had moved on, if the whole store is from the backup
 	acted   bool    // a save, rollback or reset may have taken effect since
 	chosen  time.Time
+
+	question string      // the last that the operator was asked
+	pick     *pb.Command // the last rollback with which it answered
 }
 
 // backUp copies the store as it is, and puts all of that back a while later, or its log alone.
@@ -83,6 +88,9 @@ func checkFork(w *world, l *leader, entry *pb.Entry) {
 	if fork != nil && (entry.GetCommit() != nil || entry.GetResetJob()) {
 		fork.acted = true
 	}
+	if fork != nil && choice != nil && asksOperator(choice) {
+		fork.question = choice.Error
+	}
 	switch chosen := w.fact(choice.GetId()); {
 	case choice == nil || cat.Round(choice.Round) != nil || cat.Epoch() != w.ledger().Epoch:
 	case asksOperator(choice) && fork == nil:
@@ -104,8 +112,44 @@ func takeSide(w *world) {
 	}
 	cat := w.groups[len(w.groups)-1].cat
 	if i := w.rand.IntN(len(cat.Checkpoints) + 1); i < len(cat.Checkpoints) {
-		w.command(&pb.Command{Verb: pb.Command_ROLLBACK, Id: cat.Checkpoints[i].Record.Id})
+		w.fork.pick = &pb.Command{Verb: pb.Command_ROLLBACK, Id: cat.Checkpoints[i].Record.Id}
+		w.command(w.fork.pick)
 	} else {
 		w.command(&pb.Command{Verb: pb.Command_RESET})
 	}
+}
+
+// cleanedAfterRecovery takes in the gap with which `kedge clean` gives up copies that have no record, in a store that was recovered.
+// Every node must be up, and the store must have whatever the job could still go on from.
+func cleanedAfterRecovery(w *world, gap *pb.Gap) bool {
+	stored := w.ledger()
+	cleaning := w.request.command.GetVerb() == pb.Command_CLEAN && stored.Rebuilt && gap.Before == ledger.BaseID(stored.Epoch)
+	if !cleaning || len(w.request.leader.heard) < len(w.nodes) {
+		return false
+	}
+	for _, f := range w.facts {
+		if !covers([]*pb.Gap{gap}, f.id) {
+			continue
+		}
+		current := f.call.at.After(w.resetAt) || w.fork != nil && f == w.fork.newest
+		wanted := current && !f.saved.IsZero() && !f.passed && !f.expired && !f.excused
+		if wanted && !slices.ContainsFunc(stored.Durable, func(d *pb.DurableEntry) bool { return d.Id == f.id }) {
+			w.violate("`kedge clean` gave up checkpoint %d, which the store lacks", f.id)
+		}
+		f.passed = true
+	}
+	return true
+}
+
+// followAdvice is for an operator whose own pick has been refused. The restore's error has named one that must work.
+func followAdvice(w *world, refused *pb.Command, answer *pb.Answer) {
+	if w.fork == nil || refused != w.fork.pick || !strings.Contains(answer.Error, "is not whole") {
+		return
+	}
+	var id uint64
+	_, advice, _ := strings.Cut(w.fork.question, "kedge rollback ")
+	if _, err := fmt.Sscanf(advice, "%d", &id); err != nil {
+		w.violate("the operator was asked to choose, and was shown no way on: %s", w.fork.question)
+	}
+	w.command(&pb.Command{Verb: pb.Command_ROLLBACK, Id: id})
 }

@@ -251,6 +251,8 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 		if since := l.group.superseded; !since.IsZero() && w.request.sent.After(since) && answer.Status == nil && l.group.cat.Active {
 			w.violate("epoch %d answered a command while a later one served", l.group.cat.Epoch())
 		}
+		command := w.request.command
 		w.answered(answer)
+		followAdvice(w, command, answer)
 	}
 }

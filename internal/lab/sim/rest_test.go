@@ -62,3 +62,10 @@ func TestADrainThatRests(t *testing.T) {
 	t.Log(rests.Load(), "steps at rest")
 	require.Greater(t, rests.Load(), int64(*seeds), "the drain must often rest")
 }
+
+// In the first, the operator picks a side of a fork that is not whole. In the second, `kedge clean` comes just after a backup is put back.
+func TestRareSeedsWithADrainThatRests(t *testing.T) {
+	for _, s := range []uint64{609, 1367} {
+		require.Empty(t, newRestingWorld(s, nil).violation, "seed %d", s)
+	}
+}
