@@ -4,7 +4,7 @@
 
 **Choice: one cut through the tree.** If two copies differ at the widest level, they differ at every level below. So a tree of any depth reduces to one name for each rack, its *zone*. `placement.Cover` wants `--copies` racks and two zones, and the commit, the record, repair, surplus copies and the agent's hedges all ask it. Agents get each peer's zone from the leader, and know nothing of the tree.
 
-A rack's zone is the widest domain around it that the job can outlive (`placement.Zones`). The root of Slurm's tree, a job in one row, a row that is down or sick, and a row that is too large are all the same case: too few nodes outside can take the copies. That domain then gives way to its parts, and the others stay as they are.
+A rack's zone is the widest domain around it that the job can outlive (`placement.Zones`). The root of Slurm's tree, a job in one row, a row that is down or slow, and a row that is too large are all the same case: too few nodes outside can take the copies. That domain then gives way to its parts, and the others stay as they are.
 
 ## What was decided, and why
 

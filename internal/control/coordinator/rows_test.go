@@ -83,3 +83,26 @@ func TestSlowDisksCostNoRow(t *testing.T) {
 	require.Len(t, s.c.reporter.List(), 1)
 	require.True(t, s.c.roles.Stands("row1"))
 }
+
+func TestARowThatComesAndGoesStillTakesCopiesWhileItIsUp(t *testing.T) {
+	s := inRacks(t)
+	for i, row := range []string{"row1", "row1", "row2", "row2", "row1", "row1"} {
+		s.ups[i].Hello.Within = []string{row}
+	}
+	s.lead(s.c.cat)
+	s.pass(5 * time.Second)
+	for range 3 {
+		s.away(2, 3)
+		s.pass(4 * time.Second)
+	}
+	require.Len(t, s.sick(), 2)
+	require.True(t, s.c.roles.Stands("row1"))
+	for _, n := range s.c.roles.Members("row1") {
+		require.Equal(t, []string{"row2"}, s.c.roles.Partners(n)[0].Hello().Within)
+	}
+
+	s.c.Disconnect(3, s.now)
+	s.c.Disconnect(4, s.now)
+	s.pass(4 * time.Second)
+	require.False(t, s.c.roles.Stands("row1"), "no save waits for it while it is away")
+}

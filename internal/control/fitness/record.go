@@ -54,6 +54,11 @@ func (s Standing) MayLead() bool { return !s.MustYield() && !s.Doubted }
 // TakesCopies reports whether the node should be a partner.
 func (s Standing) TakesCopies() bool { return s.Sick == nil && !s.Tried }
 
+// KeepsPace reports whether a save can count on the node while it is up. One that only comes and goes is as quick as any.
+func (s Standing) KeepsPace() bool {
+	return (s.Sick == nil || s.Sick.Cause == pb.Ailment_OUTAGES) && !s.Tried
+}
+
 // MustYield reports whether the node should give the lead away.
 func (s Standing) MustYield() bool { return s.Sick != nil || s.Parted || s.Halting }
 

@@ -46,11 +46,11 @@ func (l *leader) rows(test func(*pb.Up) bool) int {
 	return len(found)
 }
 
-// spansRows reports whether l hears nodes that are well in two rows.
+// spansRows reports whether l hears nodes in two rows that are not slow, even if they come and go.
 func (l *leader) spansRows() bool {
 	found := map[string]bool{}
 	for n := range l.heard {
-		if n.row != "" && l.c.Standing(n.name).TakesCopies() {
+		if n.row != "" && l.c.Standing(n.name).KeepsPace() {
 			found[n.row] = true
 		}
 	}

@@ -125,7 +125,7 @@ func (ro *Roles) describeRacks() []placement.Rack {
 			if apart := standing.Sick.GetApart(); len(apart) > len(rack.Apart) {
 				rack.Apart = apart
 			}
-			if standing.TakesCopies() && !n.DiskTrouble() {
+			if standing.KeepsPace() && !n.DiskTrouble() {
 				rack.Takers, rack.Room = rack.Takers+1, min(rack.Room, ro.steadyRoom(n))
 			}
 		}
