@@ -317,6 +317,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A second reading of the checks that forks and drained rollbacks changed](second-reading-of-forks.md) | Record |
 | [Checking timed epochs and summaries](checking-timed-epochs-and-summaries.md) | Record |
 | [A check of the tests that changed after 0.6.0](changed-tests-after-0.6.0.md) | Record |
+| [Checking rows, the cache, and a drain that rests](checking-rows-caches-and-rests.md) | Record |
 | [Leads](leads.md) | Record |
 | [Leads about stores](leads-about-stores.md) | Record |
 | [Leads about other users, other jobs and rehearsals](leads-access.md) | Record |
