@@ -133,7 +133,9 @@ func cleanedAfterRecovery(w *world, gap *pb.Gap) bool {
 		}
 		current := f.call.at.After(w.resetAt) || w.fork != nil && f == w.fork.newest
 		wanted := current && !f.saved.IsZero() && !f.passed && !f.expired && !f.excused
-		if wanted && !slices.ContainsFunc(stored.Durable, func(d *pb.DurableEntry) bool { return d.Id == f.id }) {
+		if slices.ContainsFunc(stored.Durable, func(d *pb.DurableEntry) bool { return d.Id == f.id }) {
+			continue
+		} else if wanted {
 			w.violate("`kedge clean` gave up checkpoint %d, which the store lacks", f.id)
 		}
 		f.passed = true
