@@ -47,7 +47,7 @@ The first three came from reading the rule for rows, and asking what it does whe
 
 ## The records that broke a check
 
-- **A row's loss cost the newest checkpoints and two pins, with every node up.** Each of the two other rows had just been lost more than once, so their nodes were sick for coming and going. The third row then kept both copies, for the 12 s until it was wiped. The manual allows that, under "no other row is up and well", and the status named the row as fatal. But no event said so, and the sick nodes could have held a further copy. This is the one real loss, and it remains.
+- **A row's loss cost the newest checkpoints and two pins, with every node up.** Each of the two other rows had just been lost more than once, so their nodes were sick for coming and going. The third row then kept both copies, for the 12 s until it was wiped. The manual allowed that, and the status named the row as fatal. But no event said so, and the sick nodes could have held a further copy. This was the one real loss, and it has been [fixed](bugs/returning-rows-take-no-copies.md) since.
 - **Slurm killed a requeued job's script,** in three of four tries. The first node had died, and was the new batch host 38 s after it was set down. The controller then delivered its old order to end the batch step, 68 s late. The job failed, and was not requeued. The recorder now keeps that node off for 75 s, which avoids the case and does not mend it.
 - **With `--restore-wait 2s` and a store of 250 kB/s,** reads counted as silent, so restores kept failing and pins were written again. The build from before these features stalled too. Later records had longer waits and faster stores.
 - **Two restores failed just after their nodes had power again,** since `kedge run` had yet to start those agents. Nothing was durable yet. A later launch restored the newest checkpoint.

@@ -22,7 +22,7 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 [Another file](leads-stalls.md) has those that were tried since release 0.5.0.
 
-- While the nodes of all other rows are sick, as for coming and going, a row keeps both copies and no event says so. Its loss then cost two pins in [one record](checking-rows-caches-and-rests.md#the-records-that-broke-a-check). Sick nodes that are up could take a further copy.
+- While the nodes of all other rows are slow or lossy, a row keeps both copies, and only the status says so. Those nodes could take a further copy that no save waits for, as [a fixed bug](bugs/returning-rows-take-no-copies.md) suggests.
 - A lossy leader now and then costs more than 15 s. [sick-racks.md](sick-racks.md) has that and the other gaps.
 - Saving resumes only 10 to 14 s after a leader of 8,192 emulated nodes freezes. [a-leaders-memory.md](a-leaders-memory.md) has a trace.
 - Cancelling the old Slurm job in the middle of a hand-over delayed the restore by about 30 s.
