@@ -8,4 +8,6 @@ Test: `TestARowThatComesAndGoesStillTakesCopiesWhileItIsUp`, in `internal/contro
 
 **Fix.** Such nodes count when the zones are drawn (`Standing.KeepsPace`). Partners are still chosen among the well if those span two zones. The simulation's checker now expects two rows in this case too.
 
-**Cost.** If only a few nodes of the other row are well, they get all of the copies, until the saves show that and the row gives way. The record was not repeated after the fix.
+**Cost.** If only a few nodes of the other row are well, they get all of the copies, until the saves show that and the row gives way.
+
+**Repeated.** The same seed broke four checks again on the build before the fix, and none on the fixed one, with 31 faults. That is one run of each.
