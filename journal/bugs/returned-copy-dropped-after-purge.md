@@ -6,7 +6,7 @@ Test: `TestACopyThatReturnsAfterAPurgeStays`, in `internal/lab/sim`. Three of 2,
 
 **Cause.** The leader remembered that the copies were given up, but not why. A lost checkpoint may also be given up for room, so the old leave passed for that one.
 
-**Fix.** Leave that was given because the store had a checkpoint lapses when the store no longer has it. A new shortage may still take what is left.
+**Fix.** Leave that was given because the store had a checkpoint lapses when the checkpoint is lost. A new shortage may still take what is left. The first version also let it lapse for a flaw that was then mended, so the room was never made. `TestCopiesGoForRoomOnlyAfterALookAtTheStore` caught that.
 
 **The third seed was the checker's mistake.** The order to drop came before the purge, and was only repeated to a dead node. The checker now judges an order when it is first given, and again whenever it is repeated after the leader knows of the damage.
 
