@@ -80,10 +80,13 @@ func putIdentity(ctx context.Context, s store.Store, der []byte) error {
 }
 
 // refresh writes the credentials and the identity anew, so that no purge takes them for old.
+// A certificate is never written over, since a leader that had stood still would so undo a Rekey. If a purge takes it, the key makes another.
 func refresh(ctx context.Context, s store.Store, config *tls.Config, key string, file []byte) error {
 	identity, err := Identity(ctx, s, config)
 	if err != nil {
 		return err
+	} else if key == certificateKey {
+		return putIdentity(ctx, s, identity)
 	}
 	return errors.Join(putIdentity(ctx, s, identity), s.Put(ctx, key, bytes.NewReader(file)))
 }

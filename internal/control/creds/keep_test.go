@@ -3,6 +3,7 @@ package creds
 import (
 	"bytes"
 	"context"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/storetest"
 )
 
 func TestPurgedCredentials(t *testing.T) {
@@ -55,5 +58,34 @@ func TestPurgedCredentials(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 		_, err = Ensure(t.Context(), s)
 		require.NoError(t, err, "with no leader, a new allocation makes its own")
+	})
+}
+
+// frozenAtPut is the store of a leader that stands still before its writes, until thaw is closed.
+type frozenAtPut struct {
+	store.Store
+	thaw chan struct{}
+}
+
+func (f frozenAtPut) Put(ctx context.Context, key string, body io.Reader) error {
+	<-f.thaw
+	return f.Store.Put(ctx, key, body)
+}
+
+func TestAThawedLeaderDoesNotUndoARekey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared, homes := storetest.Open(t, t.TempDir()), t.TempDir()
+		old, thaw := public{shared, homes + "/old.pem"}, make(chan struct{})
+		config, err := Ensure(t.Context(), old)
+		require.NoError(t, err)
+		go Keep(t.Context(), frozenAtPut{old, thaw}, &pb.Ledger{}, config, slog.New(slog.DiscardHandler))
+		time.Sleep(2 * keepInterval)
+
+		rekey, err := Rekey(public{shared, homes + "/new.pem"})
+		require.NoError(t, err)
+		require.NoError(t, rekey(t.Context()))
+		close(thaw)
+		synctest.Wait()
+		require.ErrorIs(t, CheckCurrent(t.Context(), old, config), ErrOtherKey)
 	})
 }
