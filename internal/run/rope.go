@@ -61,7 +61,9 @@ func (a TetheredAgent) HoldRope(ctx context.Context, rope io.Reader, asker *brie
 			release()
 		}
 	}()
-	silent := func() bool { return beat.Load() != nil && time.Since(*beat.Load()) > waits.LauncherLost }
+	// Agents look only at each beat, and all must be asking by the time that the leader calls the job abandoned.
+	const silentAfter = waits.LauncherLost - 2*waits.CalmEvery
+	silent := func() bool { return beat.Load() != nil && time.Since(*beat.Load()) > silentAfter }
 	for held.Err() == nil {
 		select {
 		case <-held.Done():

@@ -33,18 +33,17 @@ type TetheredAgent struct {
 func (a TetheredAgent) windUp(ctx context.Context, cut bool, lost func() bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var last *pb.Status
+	var seen sightings
 	noticed := time.Now()
 	var headway facts.Headway
 	var draining chan struct{} // closed once the leader has answered
-	for began, heard, abandoned := time.Now(), time.Now(), false; ctx.Err() == nil; {
+	for began, heard := time.Now(), time.Now(); ctx.Err() == nil; {
 		asked, status := time.Now(), askInTurn(ctx, a.Store)
 		if !lost() {
 			return false
 		}
-		if status != nil { // one alone may be from just after a pause of the whole job
-			abandoned = isAbandoned(last) && isAbandoned(status)
-		}
+		seen.take(status, time.Now())
+		abandoned := seen.abandoned
 		if abandoned && !takesLastCheckpoint(status) {
 			process.EndLaunches(a.Launches)
 		}
@@ -56,7 +55,6 @@ func (a TetheredAgent) windUp(ctx context.Context, cut bool, lost func() bool) b
 		if over && status.GetLeader() == a.Name && !isOpen(draining) {
 			draining = a.drain(ctx, status)
 		}
-		last = status
 		if !cut && !abandoned {
 			began = time.Now()
 			continue
@@ -65,7 +63,8 @@ func (a TetheredAgent) windUp(ctx context.Context, cut bool, lost func() bool) b
 		leaderless := time.Since(heard) > waits.StillLimit || status == nil && !a.Diskless               // as when the others have left
 		// Nobody is told of a loss until `kedge run` has missed a question.
 		inDoubt := a.Notify != "" && status.GetSupervised() && status.UnsupervisedMs >= asked.Sub(noticed).Milliseconds()
-		spared := !stuck && !leaderless && !inDoubt && a.canBeSpared(ctx, status)
+		lingers := !cut && !seen.knownToAll(time.Now())
+		spared := !stuck && !leaderless && !inDoubt && (seen.othersLeft(status) || !lingers && a.canBeSpared(ctx, status))
 		if stuck || leaderless || spared {
 			if status != nil && !status.Supervised { // ranks that have yet to open Kedge are not counted
 				process.EndLaunches(a.Launches)
@@ -75,6 +74,36 @@ func (a TetheredAgent) windUp(ctx context.Context, cut bool, lost func() bool) b
 		}
 	}
 	return true
+}
+
+// sightings is what an agent has learnt from one leader after another. Each counts the silence of `kedge run` from its own
+// start, and a few agents that are left over can tell nothing, so neither undoes what an earlier leader has shown.
+type sightings struct {
+	suspected bool      // one status alone may be from just after a pause of the whole job
+	abandoned bool      // so this takes a second
+	idle      bool      // by the last status that could tell
+	needed    time.Time // when the job was last supervised or busy
+}
+
+func (s *sightings) take(status *pb.Status, now time.Time) {
+	if status == nil {
+		return
+	}
+	s.abandoned = s.suspected && !status.Supervised
+	s.suspected = s.abandoned || isAbandoned(status)
+	if facts.Tells(status) {
+		s.idle = isIdle(status)
+	}
+	if !s.abandoned || !s.idle {
+		s.needed = now
+	}
+}
+
+// knownToAll reports whether the other agents have had time to see that they may go. They need the cluster for that.
+func (s *sightings) knownToAll(now time.Time) bool { return now.Sub(s.needed) > waits.CalmEvery }
+
+func (s *sightings) othersLeft(status *pb.Status) bool {
+	return s.abandoned && s.idle && !facts.Tells(status)
 }
 
 // tell is the last word of the leader's agent.
