@@ -24,3 +24,11 @@ A rerun's own first question used to count as supervision, which would have kept
 **Cost.** A launcher that is suspended for over 30 s now costs a relaunch. A second `kedge run` on a job in use is refused up to 5 s later. After a kill, the agents stay some seconds even with nothing to drain.
 
 The first full test run showed one more. The launcher's Go tests ended by killing `kedge run`, and one then failed to remove a directory in which the agents were still draining. They now end all that their command has started.
+
+## Agents that were left behind
+
+`ssh-dead-launcher-bars-job.sh` failed in a later run: the old agents stayed for over 100 s. Its logs were lost, and 12 repeats passed. Each leader counts the launcher's silence from its own start, and the agents left together only because they asked in step. One that was a question behind found a new leader, or a cluster of its own, and began to wait again.
+
+Now an agent remembers that the job was abandoned until a launcher asks again, and that it was idle until a status can tell otherwise. All begin to ask 10 s before the count runs out, and none leaves a silent launcher's job until it has been abandoned and idle for 5 s.
+
+One agent was frozen for 3.5 s, between 30 and 38 s after the loss. That cost about 30 s more in 5 of 10 runs before, and in 4 of 16 after. Two of the four had the freeze just as the count ran out, where a new leader must count again. The other two were not traced. The wait of over 100 s was not reproduced, and an undisturbed rerun takes about 3 s longer.
