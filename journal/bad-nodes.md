@@ -57,7 +57,7 @@ Only the slow ones' evictions cause relaunches of their own. In the last two row
 
 ## The campaign
 
-On the hard schedule, seed 1, the job needed no person, where 0.6.0 needed one twice. It lost 69.0% against 75.9%, but at a load of 50 to 130, so only the counts can be trusted. The slow node went 15 s after it was struck, for one relaunch, and cost 1.3% of the campaign. The crashing node cost two relaunches.
+On the hard schedule, seed 1, the job needed no person, where 0.6.0 needed one twice. It lost 69.0% against 75.9%, but at a load of 50 to 130, and with other data, so only the counts can be trusted. The slow node went 15 s after it was struck, for one relaunch, and cost 1.3% of the campaign. The crashing node cost two relaunches.
 
 A run under Slurm then showed a fault that the seeds had missed. A node hung, and its successor in the slot later crashed. That cleared the first, which got its ranks back, and the job gave up. Now only the same kind of fault clears a node, and a proven case stands while no other spare is left.
 
@@ -78,3 +78,22 @@ A job with `--sizes` would shrink sooner than use an evicted node. With a doubtf
 ## A strike that outlived its run
 
 A test ran a failing program twice with `--max-failures 1`. The first run's crash was still on record, so the second evicted the node and launched again. A run that gives up has put its failures down to the program, and now forgets their strikes.
+
+## The hard schedule on a quiet machine
+
+These are three seeds of `kedge bench campaign --schedule hard --data global_ocean.f64be`, in turns on 32 cores that ran nothing else. *Before* is "journal: give the size of the code for outputs", and *after* is "blame: forget the strikes of a run that gives up". All six results were the unbroken run's.
+
+| Percent of node-hours, seeds 1, 2 and 3 | Before | After |
+|---|---|---|
+| Lost | 72.5, 74.8, 73.3 | 61.5, 64.9, 60.7 |
+| To the slow node | 3.8, 3.9, 3.6 | 1.2, 1.5, 1.2 |
+| To work redone | 5.4, 5.6, 6.3 | 3.9, 6.4, 7.2 |
+| To noticing and waiting | 10.6, 11.1, 10.7 | 9.6, 12.1, 9.4 |
+| To starting agents | 13.5, 13.5, 13.5 | 7.2, 8.9, 8.5 |
+| To the last save and drain | 7.9, 8.5, 8.1 | 9.4, 5.5, 6.9 |
+| A person was needed | Once in each, when the job gave up | Never |
+| Worst recovery, s | 84, 87, 86 | 39, 39, 40 |
+
+**The gain is not that of evictions alone.** Every other change between those commits is in it, and about five of its eleven points come from starting agents. The slow node's 2.5 points also rest on the change to the model: before, it had no cause that could be seen, and no build would have found it. The model has no blocks, so `--sizes` played no part, and the loss of more nodes than spares still costs an allocation.
+
+The target of half of 0.6.0's 76% is missed. Spares are 12 points of the loss, and delays that cannot be scaled about 20.
