@@ -58,6 +58,20 @@ func TestAFlushedOutputWhoseMarkMatchesNothingIsNotCutAtItsEnd(t *testing.T) {
 	j.wantExit(0)
 }
 
+// The watcher sees the line before the next set exists.
+func TestALineThatMatchesNoMarkIsNotSavedWithTheSetBeforeIt(t *testing.T) {
+	s := newScripted(t)
+	s.gates("second", "third")
+	j := s.run("--watch DIR/r.{step} --output DIR/log=Step{step} --output-flushed"+cold+anySize, `
+		echo step1 >log; echo >r.1; echo step2 >>log; echo >r.2; gate second
+		echo step3 >>log; sleep 5; echo >r.3; gate third`)
+	j.awaitMessage("the set 1 is not saved: no new line")
+	s.open(j, "second")
+	j.awaitMessage("the set 2 is not saved: no new line")
+	s.open(j, "third")
+	j.wantExit(0)
+}
+
 // 0.1 + 0.2 is a little over 0.3, so the set's own row would be cut.
 func TestARoundedLabelCostsNoRow(t *testing.T) {
 	for rows, status := range map[string]int{"0.2 0.30000000000000004": 70, "0.3 0.301": 0, "0.2 0.4": 0} {

@@ -185,7 +185,7 @@ func (s *Session) lengths(ctx context.Context, c set, writtenNs int64) (lengths 
 					files[i]++
 				}
 			}
-			against = cmp.Or(against, s.mistrust(c, located{node, path}, at))
+			against = cmp.Or(against, s.mistrust(c, writtenNs, located{node, path}, at))
 			if lengths[node][path] = at.Offset; at.Proven {
 				continue
 			} else if !series.isFinished(located{node, path}, at.Span) {
@@ -221,21 +221,22 @@ type located struct {
 
 // bareLines says when an output with no records was first seen at a length.
 type bareLines struct {
-	bytes  int64
-	newest string // the key of the newest set by then
+	bytes      int64
+	newest     string // the key of the newest set by then
+	modifiedNs int64
 }
 
 // mistrust objects to a cut if the output shows that its mark may not tell the rows before a set from those after it.
-func (s *Session) mistrust(c set, file located, at cut) objection {
+func (s *Session) mistrust(c set, writtenNs int64, file located, at cut) objection {
 	if why := at.Beside.blur(s.naming, c.label); why != "" {
 		return objection{why: file.path + " has " + why, kind: short}
 	} else if !at.Bare || !s.Flushed || c.proof == exited {
 		return objection{}
 	}
 	if s.bare[file].bytes != at.Offset {
-		s.bare[file] = bareLines{at.Offset, slices.Max(s.ledger.keys())}
+		s.bare[file] = bareLines{at.Offset, slices.Max(s.ledger.keys()), at.ModifiedNs}
 	}
-	if c.key < s.bare[file].newest {
+	if seen := s.bare[file]; c.key < seen.newest || c.key == seen.newest && seen.modifiedNs > writtenNs {
 		return objection{why: "no new line of " + file.path + " begins as its mark says, so some may be later than the set; correct the mark, unless they are a header"}
 	}
 	return objection{}
