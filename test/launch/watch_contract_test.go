@@ -53,7 +53,7 @@ func TestTheUserMayTendOldSets(t *testing.T) {
 	const flags = "--watch DIR/r.{step}.nc"
 	const tend = `pause; touch r.1.nc; chmod 400 r.1.nc; gzip r.2.nc; pause; mv r.2.nc.gz old.gz; gunzip old.gz; mv old r.2.nc; pause; `
 	s.run(flags+cold+"--check 2", `for step in 1 2 3; do echo a >r.$step.nc; done`).wantExit(0)
-	j := s.run(flags, tend+`cat r.3.nc >r.4.nc; echo a | tee r.5.nc >r.6.nc; gate saved; `+tend+`gzip r.3.nc`)
+	j := s.run(flags, tend+`cat r.3.nc >r.4.nc; echo a | tee r.5.nc r.6.nc >/dev/null; gate saved; `+tend+`gzip r.3.nc`)
 	s.awaitStep(j, 4)
 	s.open(j, "saved")
 	j.wantExit(0)

@@ -86,7 +86,7 @@ func TestAnUnfinishedSetIsNeverSaved(t *testing.T) {
 				for step in 10 20; do echo $step >>log; pause; echo $step$step >r.$step.a; echo $step$step >r.$step.b; pause; done
 				gate first; echo 30 >>log; pause
 				`+unfinished+`
-				pause; echo 40 >>log; echo 4 >r.40.a; gate saved; rm r.20.b; echo 4 | tee r.40.b r.50.a >r.50.b
+				pause; echo 40 >>log; echo 4 >r.40.a; gate saved; rm r.20.b; echo 4 | tee r.40.b r.50.a r.50.b >/dev/null
 				gate unfinished; exit 1`)
 			j.awaitMessage("the set 10 is copied, and will be saved once one more is begun")
 			s.open(j, "first")
@@ -153,7 +153,7 @@ func TestASetThatChangesAfterItsCopyIsCopiedAgain(t *testing.T) {
 	s.gates("copied", "saved")
 	j := s.run("--watch DIR/r.{step}"+cold+"--check 2", `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP $(cat r.1) >seen; exit; fi
-		echo 0 | tee r.1 >r.2; gate copied; echo 1 1<>r.1; echo 0 >r.3; gate saved; rm r.1; exit 1`)
+		echo 0 | tee r.1 r.2 >/dev/null; gate copied; echo 1 1<>r.1; echo 0 >r.3; gate saved; rm r.1; exit 1`)
 	j.awaitMessage("the set 1 is copied")
 	s.open(j, "copied")
 	s.awaitStep(j, 1)
