@@ -122,6 +122,7 @@ struct run_file {
   struct feed feed;
   int64_t seed; /* the length with which the launch's file began, until a second restore; or NO_SEED */
   int shield; /* see shield.c; the program's descriptor through which the name leads, or -1 */
+  struct lookout *lookout; /* see lookout.c; may be NULL */
   int closes; /* see closer.c; -1 unless the rank has yet to show that it writes a file of --output */
   int writers; /* see closer.c; -1 but for rank 0's file of --output, from its restore on */
   struct heard heard; /* by that, since the last survey */
@@ -257,7 +258,15 @@ bool kdg_set_sign(struct feed *f, int fd);
 void kdg_drop_sign(struct feed *f);
 bool kdg_was_begun_anew(const struct feed *f, const struct stat *info);
 bool kdg_has_only_new_rows(const struct run_file *b, const struct stat *info);
+bool kdg_records_no_reads(const struct run_file *b);
 int kdg_make_bare(const struct run_file *b, char *text); /* gives KEDGE_OK if that would change nothing */
+
+/* lookout.c. Only the I/O thread may post or recall one. */
+enum { SHORT_SEED_BYTES = 4096 };
+void kdg_post_lookout(struct run_file *b, int fd);
+bool kdg_look_out(struct lookout *l, int fd);
+bool kdg_saw_first_record_end_file(const struct run_file *b);
+void kdg_recall_lookout(struct lookout *l);
 
 /* feed.c */
 /* Where the part of a launch's file begins that is worth a cut, if it has `common` bytes of the `saved` ones. */

@@ -10,7 +10,7 @@
 #include <inttypes.h>
 #include <sys/mman.h>
 
-enum { SEED_NOTE_BYTES = 24, UNREAD_AGE_S = 3600, SHORT_SEED_BYTES = 4096 };
+enum { SEED_NOTE_BYTES = 24, UNREAD_AGE_S = 3600 };
 
 static bool has_own_entry(const char *path) {
   struct stat info;
@@ -163,10 +163,21 @@ bool kdg_was_begun_anew(const struct feed *f, const struct stat *info) {
   return (touched && info->st_size == f->skipped && f->skipped == f->base) || was_cut(f, f->sign);
 }
 
+static bool shows_read(const struct run_file *b, const struct stat *info) {
+  struct stat note;
+  return lstat(b->seed_note, &note) || info->st_atime > note.st_mtime - UNREAD_AGE_S;
+}
+
+/* It follows is_unread, whose own read such a file system has not recorded either. */
+bool kdg_records_no_reads(const struct run_file *b) {
+  struct stat info;
+  return !fstat(b->feed.fd, &info) && !shows_read(b, &info);
+}
+
 /* Kedge then reads the seed itself, since some file systems record no reads. */
 static bool is_unread(const struct run_file *b, const struct stat *info) {
-  struct stat note, now;
-  if (lstat(b->seed_note, &note) || info->st_atime > note.st_mtime - UNREAD_AGE_S) return false;
+  struct stat now;
+  if (shows_read(b, info)) return false;
   int fd = open(b->place, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   bool recorded = fd >= 0 && read(fd, &(char){0}, 1) >= 0 && !fstat(fd, &now) && now.st_atime > info->st_atime;
   kdg_close(&fd);
@@ -188,7 +199,7 @@ static bool has_new_first_line(const struct run_file *b) {
 bool kdg_has_only_new_rows(const struct run_file *b, const struct stat *info) {
   const struct feed *f = &b->feed;
   if (!f->first_sign || f->taken != f->skipped || b->heard.other_write) return false;
-  return (was_cut(f, f->first_sign) || has_new_first_line(b)) && is_unread(b, info);
+  return (was_cut(f, f->first_sign) || kdg_saw_first_record_end_file(b) || has_new_first_line(b)) && is_unread(b, info);
 }
 
 /* Its first rows cannot be told from saved ones that it has copied, so this launch saves nothing. */
