@@ -6,7 +6,7 @@ Five scripts now pass unchanged, and the fixes of two more were taken back. The 
 
 ## A file that ends at a set went back on trial
 
-This was built, and taken out again, so [its bug](bugs/fixed-name-packed-after-its-last-set.md) is open. A trial needs the program to show which kind it is, and one whose next month has no record never does. A later set could have been a further sign, which was not tried. The rule for numbered names is back. The rest of this section describes the trial.
+This was built, and taken out again, and [its bug](bugs/fixed-name-packed-after-its-last-set.md) was later fixed by the opposite trial. A trial needs the program to show which kind it is, and one whose next month has no record never does. A later set could have been a further sign, which was not tried. The rule for numbered names is back. The rest of this section describes the trial.
 
 One program packs its month at the step after the set, and does so again when it resumes. Another packs it in the set's own step, and does not.
 The restore puts the month back, and the record also has the mark of whatever took its name. If the program adds a later record to the month, a sign is left beside the spares, and the next launch takes the other mark.

@@ -7,7 +7,7 @@ Script: `test/e2e/watch/month-packed-after-its-last-set.sh`. A model found it, a
 
 **Cause.** `rotations.keep` copies a departed file only for the sets that it has a later record than. The month has none, so the set is saved without it.
 
-**The fix.** A numbered file of a pattern with a wildcard now counts for a set that came between its last record and its leaving, once the program has begun another name of that series after the set. The file's change time says when it left. A program that packs in the set's own step then finds an unpacked month beside its archive after a resume, which loses nothing. So may one that packs just before the set, within one tick of the clock or while the name is hidden. [One name for every month](fixed-name-packed-after-its-last-set.md) is still open.
+**The fix.** A numbered file of a pattern with a wildcard now counts for a set that came between its last record and its leaving, once the program has begun another name of that series after the set. The file's change time says when it left. A program that packs in the set's own step then finds an unpacked month beside its archive after a resume, which loses nothing. So may one that packs just before the set, within one tick of the clock or while the name is hidden. [One name for every month](fixed-name-packed-after-its-last-set.md) has a fix of its own.
 
 **Why no rule fits all.** Three programs leave the same files. One packs and then writes the set. One writes the set and packs in the same step. The third packs at the next step, and only it does so again when it resumes.
 

@@ -75,6 +75,9 @@ func (m *mender) mend(output string) error {
 		}
 	}
 	for _, path := range paths {
+		if m.node.endings.keeps(output, path) {
+			continue
+		}
 		whole, _, unread := markOf(path, stampOf(path).Bytes)
 		m.redundant[path] = unread == nil && (whole.Bytes == 0 || whole.describes(output))
 	}

@@ -160,6 +160,9 @@ func (w *watcher) prepare(o order) (r report, err error) {
 		named := w.matcher.matchesAny(w.saved.Patterns.Output)
 		covered, key = func(path string) bool { return named(path) && utf8.ValidString(path) }, w.matcher.naming.key(w.saved.Label)
 		maps.Copy(marks, w.saved.Marks)
+		if err := w.endings.choose(w, marks, key); err != nil {
+			return r, err
+		}
 		w.retireFirst()
 	}
 	stale := map[string][]string{}

@@ -14,7 +14,7 @@ import (
 
 // A program may rename or pack an output, as at a month's end, before the set that counts its rows has been saved.
 // So the watcher holds each output open, and makes a spare of one that leaves its name with records from both sides of a set.
-// It does the same for a file of a series that ends at a set, since the program may pack that file only as it begins the next.
+// It does the same for a file that ends at a set, since the program may pack that file only as it begins the next.
 
 // rotations has the outputs in one node's care.
 type rotations struct {
@@ -36,7 +36,7 @@ func (r *rotations) look() (err error) {
 		if gone, replaced := unlisted == nil && !isListed, unseen == nil && !os.SameFile(was, now); gone || replaced {
 			delete(r.held, path)
 			err = cmp.Or(err, r.node.lister.list()) // a set may have come just before the move
-			r.keep(path, f)
+			err = cmp.Or(err, r.node.endings.left(r.node, path, r.keep(path, f)))
 			delete(r.node.marked, path) // a new file may now get its inode's number
 			f.Close()
 		}
@@ -50,23 +50,24 @@ func (r *rotations) look() (err error) {
 			}
 		}
 	}
-	return err
+	return cmp.Or(err, r.node.endings.settled())
 }
 
 // cover follows the marking of a set's outputs, and has their rows in spares.
 func (r *rotations) cover(key string) (against string, err error) {
-	if err := cmp.Or(r.node.hiding.checkAdmitted(), r.look()); err != nil {
+	if err := cmp.Or(r.node.hiding.checkAdmitted(), r.look(), r.node.endings.missed); err != nil {
 		return "", err
 	}
 	r.countEnded(key)
 	if unkept := r.node.spares.cover(key, r.node.marks); unkept != nil {
 		against = unkept.Error() // there may be room for a later set
 	}
+	r.node.spares.ended = endedAt(r.node, key)
 	return against, nil
 }
 
 // keep copies what the unsaved sets count of a file that has left its name. If that fails, none of them is saved.
-func (r *rotations) keep(output string, f *os.File) {
+func (r *rotations) keep(output string, f *os.File) (mayHaveRecords bool) {
 	m, keys := r.node.matcher, slices.Sorted(maps.Keys(r.node.lister.sets))
 	c := &spare{lengths: map[string]int64{}}
 	var bytes, records int64
@@ -87,7 +88,7 @@ func (r *rotations) keep(output string, f *os.File) {
 	for _, key := range outlived {
 		r.outlived[key] = append(r.outlived[key], output)
 	}
-	if unread == nil && records > 0 && len(outlived) > 0 && isNumbered(fileOf(m, output)) {
+	if unread == nil && records > 0 && len(outlived) > 0 {
 		c.endsAt, c.until, bytes = outlived, slices.Max(outlived), end
 	}
 	c.wanted = bytes
@@ -95,6 +96,7 @@ func (r *rotations) keep(output string, f *os.File) {
 	if isBack := counted.Bytes == bytes && counted.describes(output); bytes > 0 && !isBack && r.node.spares.add(output, c) == nil {
 		_ = c.fill(opened, counted)
 	}
+	return records > 0 || unread != nil
 }
 
 func isNumbered(file outputFile) bool {
@@ -121,7 +123,7 @@ func (r *rotations) setsOutlived(opened string, keys []string) (outlived []strin
 }
 
 // countEnded has a set count each file that ended at it, if the program has since gone on to another name of that series.
-// A name that is used again is left out: its program might not move it a second time, and would add the next month to it.
+// A name that is used again is left out: its program might not move it a second time, and would add the next month to it. See ended.go.
 func (r *rotations) countEnded(key string) {
 	w, all := r.node, newSeries(r.node.matcher)
 	hasLeft := func(c *spare) bool { return c.lengths != nil }
@@ -133,7 +135,7 @@ func (r *rotations) countEnded(key string) {
 	for output, copies := range w.spares.of {
 		_, isUsedAgain := w.marks[output]
 		for _, c := range copies {
-			if !isUsedAgain && slices.Contains(c.endsAt, key) && all.newest[all.idOf(located{path: output})] > key {
+			if !isUsedAgain && slices.Contains(c.endsAt, key) && isNumbered(fileOf(w.matcher, output)) && all.newest[all.idOf(located{path: output})] > key {
 				c.lengths[key] = c.wanted
 			}
 		}

@@ -36,6 +36,7 @@ type record struct {
 	Host       string        `json:"host,omitempty"`    // the node that saved this part
 	Foreign    bool          `json:"foreign,omitempty"` // the job did not write the set, so --prune leaves it
 	Marks      marks         `json:"lengths"`
+	Ended      marks         `json:"ended,omitempty"`      // the months that left their names just after the set: see ended.go
 	Finished   marks         `json:"finished,omitempty"`   // the outputs that were taken to be finished files of a series
 	Superseded []string      `json:"superseded,omitempty"` // the labels of the sets that --prune may not yet have deleted
 	Model      struct {
@@ -129,7 +130,7 @@ func (w *watcher) discard() {
 func (w *watcher) commit(o order) (report, error) {
 	defer w.discard()
 	saved := record{Version: recordVersion, Patterns: savedPatterns{w.Restart, w.OutputFiles()}, Step: o.Step, Label: o.Label,
-		Slices: w.staged.slices, Dirs: w.staged.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: w.spares.marks, Superseded: o.Superseded}
+		Slices: w.staged.slices, Dirs: w.staged.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: w.spares.marks, Ended: w.spares.ended, Superseded: o.Superseded}
 	if saved.Model.Read = o.Read; !w.Flushed && !w.spares.needless {
 		saved.Finished = w.unproven
 	}

@@ -30,6 +30,7 @@ import (
 type spares struct {
 	of       map[string][]*spare // by output, oldest first
 	marks    marks               // of the set that is about to be saved
+	ended    marks               // and of the months that ended at it
 	needless bool                // the program has exited with 0
 }
 

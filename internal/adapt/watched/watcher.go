@@ -44,6 +44,7 @@ type watcher struct {
 	trials     trials
 	rotations  rotations
 	spares     spares
+	endings    endings
 	departures *departures   // nil unless this node listens
 	begun      chan struct{} // a new output has been heard of
 	observing  bool          // the program may have started
@@ -313,7 +314,7 @@ func (w *watcher) list(ended bool) (r report, err error) {
 		if w.Done == "" { // which lets a program finish a set late
 			r.Behind = cmp.Or(r.Behind, q.fallen)
 		}
-		if err = cmp.Or(w.hiding.checkRenamed(w), w.rotations.look(), w.trials.judge()); err == nil && w.LostNodes && l.floor != "" {
+		if err = cmp.Or(w.hiding.checkRenamed(w), w.rotations.look(), w.endings.missed, w.trials.judge()); err == nil && w.LostNodes && l.floor != "" {
 			_, err = w.findCuts(l.floor) // no save may follow the last rows
 		}
 		w.spares.dropNeedless()
@@ -329,6 +330,7 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 	maps.DeleteFunc(w.verdicts, func(key string, _ verdict) bool { return key <= floor })
 	maps.DeleteFunc(w.rotations.outlived, func(key string, _ []string) bool { return key <= floor })
 	w.departures.release(floor)
+	w.endings.release(w.saved)
 	for _, s := range w.searches {
 		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })
 	}

@@ -1,0 +1,110 @@
+package watched
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
+)
+
+// A month may leave its name just after a set, and the next one take that name. A program that resumes from the set may take
+// the month to be gone, or may pack it again. So the set keeps the month's spare, and the first launch goes without the month.
+// If the program then moves a file with no record away, where it once moved one with records, it has missed the month.
+// A sign says so, and the next launch puts the month back, which the program packs over the empty one.
+
+// endings has the months that ended at the restored set, by output, until the program has shown whether it misses them.
+type endings struct {
+	months map[string]*spare
+	missed error // ends the launch, once the other months have had their turn
+}
+
+// signOf is a directory, since the spares' directory has no files.
+func signOf(output, kind string, m mark) string {
+	dir, _ := sparesDir(output) // the restore reports a name that leads nowhere
+	return filepath.Join(dir, "..", fmt.Sprintf(".%s-%016x", kind, xxh3.HashString(fmt.Sprint(filepath.Base(dir), m.Bytes, m.Sum))))
+}
+
+// endedAt returns the marks of the months that ended at a set which does not count them.
+func endedAt(w *watcher, key string) marks {
+	ended, allowance := marks{}, int64(math.MaxInt64)
+	for output, copies := range w.spares.of {
+		for _, c := range copies {
+			_, isCounted := c.lengths[key]
+			if isCounted || !slices.Contains(c.endsAt, key) || c.holds.Bytes == 0 {
+				continue
+			}
+			if hasEarlierRows := fileOf(w.matcher, output).lastRecord(w.spares.marks[output].Bytes).key != ""; !hasEarlierRows {
+				ended[output] = c.holds.further(c.path, &allowance)
+			}
+		}
+	}
+	return ended
+}
+
+// choose settles the marks that a restore goes back to.
+func (e *endings) choose(w *watcher, saved marks, key string) error {
+	e.months = map[string]*spare{}
+	for output, month := range w.saved.Ended {
+		dir, _ := sparesDir(output)
+		paths, _ := sparesIn(dir) // the mending reports what cannot be read
+		at, gone := slices.IndexFunc(paths, month.describes), signOf(output, "gone", mark{})
+		switch {
+		case !w.matcher.isOutput(output):
+		case exists(signOf(output, "missed", month)), at < 0 && month.describes(output):
+			saved[output] = month
+		case at >= 0:
+			e.months[output] = &spare{path: paths[at], holds: month, until: key, lengths: map[string]int64{}}
+			w.spares.of[output] = append(w.spares.of[output], e.months[output])
+		case exists(output) && !exists(gone):
+			return errcode.New(errcode.Mismatch, "the program moved %s away just after this set, and no spare has that file any more. If it does so again "+
+				"when it resumes, put the file back under that name first, or it would pack an empty one. If it does not, make the directory %s", output, gone)
+		}
+	}
+	return nil
+}
+
+// keeps reports whether a spare must outlast the restore.
+func (e *endings) keeps(output, path string) bool {
+	return e.months[output] != nil && e.months[output].path == path
+}
+
+// left takes the first file that leaves an output's name in this launch.
+func (e *endings) left(w *watcher, output string, hasRecords bool) error {
+	month := e.months[output]
+	if delete(e.months, output); month == nil || hasRecords {
+		return nil
+	}
+	// Without --output-flushed, the set was saved only once the next month had a record.
+	next, isMarked := w.trials.restored[output]
+	if hadRecords := isMarked && (!w.Flushed || next.first.key != ""); !hadRecords {
+		month.lasting = true // the next month may really have no rows
+		return nil
+	}
+	e.missed = fmt.Errorf("the program has moved %s away again, as it did just after its last set, so the next launch puts that month back", output)
+	sign := signOf(output, "missed", month.holds)
+	return cmp.Or(makeSparesDir(sign), vfs.Sync(filepath.Dir(sign)))
+}
+
+// settled fails once the launch has nothing more to show.
+func (e *endings) settled() error {
+	if len(e.months) > 0 {
+		return nil
+	}
+	return e.missed
+}
+
+// release follows the save of a later set.
+func (e *endings) release(restored *record) {
+	if e.months = nil; restored != nil {
+		for output, month := range restored.Ended {
+			os.Remove(signOf(output, "missed", month))
+		}
+	}
+}
