@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/adapt/archive"
+	"halyard.example/kedge/internal/adapt/plainfiles"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/ops/console"
 	"halyard.example/kedge/internal/store"
@@ -83,7 +83,7 @@ func (o *exportOptions) run(cmd *cobra.Command, args []string) (err error) {
 	if id, err = o.by.resolve(id, func(step int64) (uint64, error) { return o.findStep(ctx, step) }); err != nil {
 		return err
 	}
-	c, err := archive.OpenDurable(ctx, o.store, id, func(note string) { fmt.Fprintln(os.Stderr, "kedge:", note) })
+	c, err := plainfiles.OpenDurable(ctx, o.store, id, func(note string) { fmt.Fprintln(os.Stderr, "kedge:", note) })
 	if err != nil {
 		return err
 	}
@@ -91,12 +91,12 @@ func (o *exportOptions) run(cmd *cobra.Command, args []string) (err error) {
 	if out == "-" {
 		return c.Copy(ctx, os.Stdout, o.ranks[0], o.region, o.offset, o.length)
 	}
-	var summary archive.Summary
-	var earlier []archive.Summary
+	var summary plainfiles.Summary
+	var earlier []plainfiles.Summary
 	if len(o.ranks) == 0 {
-		summary, earlier, err = archive.ExportAll(ctx, o.store, c, out)
+		summary, earlier, err = plainfiles.ExportAll(ctx, o.store, c, out)
 	} else {
-		summary, err = archive.Export(ctx, c, o.ranks, out)
+		summary, err = plainfiles.Export(ctx, c, o.ranks, out)
 	}
 	if err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/adapt/archive"
+	"halyard.example/kedge/internal/adapt/plainfiles"
 )
 
 func init() {
@@ -30,13 +30,13 @@ Each prints the ID of the checkpoint that the script now goes on from, for the n
 
 // thisProcess is for the commands that act as ranks. The client reads its store
 // from the environment, so --store goes there.
-func thisProcess(cmd *cobra.Command) (archive.Process, error) {
+func thisProcess(cmd *cobra.Command) (plainfiles.Process, error) {
 	if store := cmd.Flag("store").Value.String(); store != "" {
 		if err := os.Setenv("KEDGE_STORE", store); err != nil {
-			return archive.Process{}, err
+			return plainfiles.Process{}, err
 		}
 	}
-	return archive.ThisProcess()
+	return plainfiles.ThisProcess()
 }
 
 // printPosition leaves standard output to the ID, which the script keeps.
@@ -48,7 +48,7 @@ func printPosition(asJSON bool, result any, id uint64, text string) error {
 }
 
 func filesSaveCommand() *cobra.Command {
-	var o archive.SaveOptions
+	var o plainfiles.SaveOptions
 	var step int64
 	var after string
 	var asJSON bool
@@ -66,15 +66,15 @@ func filesSaveCommand() *cobra.Command {
 				o.Step = &step
 			}
 			if cmd.Flags().Changed("after") {
-				id, err := archive.ParseAfter(after)
+				id, err := plainfiles.ParseAfter(after)
 				if err != nil {
 					return err
 				}
 				o.After = &id
 			}
-			var summary archive.Summary
+			var summary plainfiles.Summary
 			if p, err = unlessOnSpares(cmd.Context(), p, args[0]); err == nil {
-				summary, err = archive.SaveDir(cmd.Context(), p, args[0], o)
+				summary, err = plainfiles.SaveDir(cmd.Context(), p, args[0], o)
 			}
 			if p.Index != 0 {
 				return err
@@ -97,7 +97,7 @@ func filesSaveCommand() *cobra.Command {
 }
 
 func filesRestoreCommand() *cobra.Command {
-	var o archive.RestoreOptions
+	var o plainfiles.RestoreOptions
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "restore [flags] DIR",
@@ -113,7 +113,7 @@ directory is left as the job first found it: what a failed launch has added is m
 			if err != nil {
 				return err
 			}
-			r, err := archive.RestoreDir(cmd.Context(), p, args[0], o)
+			r, err := plainfiles.RestoreDir(cmd.Context(), p, args[0], o)
 			if r.Old != "" {
 				fmt.Fprintln(os.Stderr, "kedge: what the directory held is now in", r.Old)
 			}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/adapt/archive"
+	"halyard.example/kedge/internal/adapt/plainfiles"
 	"halyard.example/kedge/internal/run"
 )
 
@@ -20,7 +20,7 @@ func init() {
 		Use: "lookout DIR SIGN", Hidden: true, Args: cobra.ExactArgs(2),
 		Run: func(_ *cobra.Command, args []string) {
 			_, unshared := os.Lstat(args[1])
-			if path := archive.Unsaved(args[0], ranks, unshared == nil, time.Unix(0, began)); path != "" {
+			if path := plainfiles.Unsaved(args[0], ranks, unshared == nil, time.Unix(0, began)); path != "" {
 				fmt.Printf("%s%q\n", run.SpareAnswer, path)
 			}
 		},
@@ -31,7 +31,7 @@ func init() {
 }
 
 // unlessOnSpares returns a process of a save. The first is refused if the launch has written a rank's files on a spare.
-func unlessOnSpares(ctx context.Context, p archive.Process, dir string) (archive.Process, error) {
+func unlessOnSpares(ctx context.Context, p plainfiles.Process, dir string) (plainfiles.Process, error) {
 	spares, has := run.FindSpares()
 	if !has || p.Index != 0 {
 		return p, nil
@@ -41,7 +41,7 @@ func unlessOnSpares(ctx context.Context, p archive.Process, dir string) (archive
 		return p, err
 	}
 	// By this a spare tells whether it shares the directories.
-	sign, err := os.MkdirTemp(archive.DirOf(dir, 0)+"/..", ".kedge-sign-")
+	sign, err := os.MkdirTemp(plainfiles.DirOf(dir, 0)+"/..", ".kedge-sign-")
 	if err != nil {
 		return p, nil //nolint:nilerr // the save needs that place too, and says what is wrong with it
 	}

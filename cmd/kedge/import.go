@@ -5,13 +5,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/adapt/archive"
+	"halyard.example/kedge/internal/adapt/plainfiles"
 )
 
 func init() { root.AddCommand(importCommand()) }
 
 func importCommand() *cobra.Command {
-	var o archive.ImportOptions
+	var o plainfiles.ImportOptions
 	var step int64
 	var asJSON bool
 	cmd := &cobra.Command{
@@ -37,7 +37,7 @@ process takes an equal share of the ranks to its own node's agent.`,
 			if cmd.Flags().Changed("step") {
 				o.Step = &step
 			}
-			summary, err := archive.ImportAll(cmd.Context(), p, o)
+			summary, err := plainfiles.ImportAll(cmd.Context(), p, o)
 			if err != nil || p.Index != 0 {
 				return err
 			}

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/adapt/archive"
+	"halyard.example/kedge/internal/adapt/plainfiles"
 	"halyard.example/kedge/internal/lab/ocean"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/local/localtest"
@@ -59,7 +59,7 @@ func (u user) fails(line, want string) {
 	require.Contains(u, string(out), want, line)
 }
 
-func (u user) summary(line string) (s archive.Summary) {
+func (u user) summary(line string) (s plainfiles.Summary) {
 	u.Helper()
 	cmd := u.command(line)
 	cmd.Stderr = u.Output()
@@ -148,7 +148,7 @@ func TestAJobResumesFromAnImportAfterANodeLoss(t *testing.T) {
 func TestExportDrainsFirst(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{Keep: 3, AgentArgs: []string{"--drain-rate", "1MB/s"}})
-	var saved []archive.Summary
+	var saved []plainfiles.Summary
 	for i := range 3 {
 		u.random(fmt.Sprint("d", i, "/restart"), 2_000_000)
 		saved = append(saved, u.summary(fmt.Sprintf("mkdir -p d; cp d%d/restart d; save --json d", i)))

@@ -1,4 +1,4 @@
-package archive
+package plainfiles
 
 import (
 	"errors"

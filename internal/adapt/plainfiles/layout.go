@@ -1,4 +1,4 @@
-// Package archive moves data between checkpoints and plain files.
+// Package plainfiles moves data between checkpoints and plain files.
 //
 // An export is a directory that Import reads back:
 //
@@ -7,7 +7,7 @@
 //	rank0/files/PATH       a file, under its own name
 //	rank0/regions.json     the description of each region that has one, by name
 //	rank0/contents.json    the size and checksum of each of those
-package archive
+package plainfiles
 
 import (
 	"fmt"
