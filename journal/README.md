@@ -273,6 +273,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | Entry | Status |
 |---|---|
 | [Import, export and the files commands](data.md) | Stands |
+| [An archive is a store](an-archive-is-a-store.md) | Stands |
 | [What links one `kedge files` command to the next](restart-directories.md) | **Partly.** A save now names the checkpoint that it follows: [files-after](files-after.md). |
 | [A save names the checkpoint that it follows](files-after.md) | Stands |
 

@@ -45,7 +45,7 @@ var groups = []struct {
 }{
 	{"Run a job:", []string{"init", "run", "launch", "rehearse", "agent", "files", "halt", "relaunch", "doctor", "plan"}},
 	{"Watch it:", []string{"status", "ensemble", "restore-plan", "events", "dashboard"}},
-	{"Manage its checkpoints:", []string{"list", "show", "keep", "pin", "unpin", "verify", "drain", "rollback", "import", "export", "recover", "rekey", "clean", "reset"}},
+	{"Manage its checkpoints:", []string{"list", "show", "keep", "pin", "unpin", "verify", "drain", "rollback", "archive", "import", "export", "recover", "rekey", "clean", "reset"}},
 	{"Try and measure:", []string{"demo", "local", "ocean", "bench", "chaos", "store"}},
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/reader"
 )
@@ -47,10 +48,10 @@ func ExportAll(ctx context.Context, location string, c *reader.Checkpoint, dir s
 	return summary, earlier, err
 }
 
-// exportEarlier adds to the export of c, in dir, for each two names that differ in c, the last kept checkpoint in which they have one version.
-func exportEarlier(ctx context.Context, location string, c *reader.Checkpoint, dir string) (added []Summary, err error) {
+// Earlier returns, for each two names that differ in k, the last durable checkpoint in which they have one version.
+func Earlier(ctx context.Context, st store.Store, log *pb.Ledger, k *pb.CheckpointInfo) (ids []uint64, err error) {
 	var apart [][2]string
-	now := versionsOf(c.Label, c.Step)
+	now := versionsOf(k.Label, k.Step)
 	for a := range now {
 		for b := range now {
 			if now[a] < now[b] {
@@ -58,9 +59,29 @@ func exportEarlier(ctx context.Context, location string, c *reader.Checkpoint, d
 			}
 		}
 	}
-	if apart == nil {
-		return nil, nil
+	for _, d := range slices.Backward(log.Durable) {
+		if d.Id >= k.Id || d.Lost || d.PassedOver && !k.PassedOver && !log.Rejoined()(d.Id) || len(apart) == 0 {
+			continue
+		}
+		record, err := ledger.FindListed(ctx, st, log, d)
+		if err != nil {
+			return nil, err
+		}
+		then, pairs := versionsOf(record.GetLabel(), record.GetStep()), len(apart)
+		apart = slices.DeleteFunc(apart, func(names [2]string) bool {
+			a, hasA := then[names[0]]
+			b, hasB := then[names[1]]
+			return hasA && hasB && a == b
+		})
+		if len(apart) < pairs {
+			ids = append(ids, d.Id)
+		}
 	}
+	return ids, nil
+}
+
+// exportEarlier adds those to the export of c, in dir.
+func exportEarlier(ctx context.Context, location string, c *reader.Checkpoint, dir string) (added []Summary, err error) {
 	st, err := store.Open(location)
 	if err != nil {
 		return nil, err
@@ -70,30 +91,15 @@ func exportEarlier(ctx context.Context, location string, c *reader.Checkpoint, d
 	if err != nil {
 		return nil, err
 	}
-	for _, d := range slices.Backward(log.Durable) {
-		if d.Id >= c.ID || d.Lost || d.PassedOver && !c.PassedOver && !log.Rejoined()(d.Id) || len(apart) == 0 {
-			continue
-		}
-		record, err := ledger.FindListed(ctx, st, log, d)
+	ids, err := Earlier(ctx, st, log, &pb.CheckpointInfo{Id: c.ID, Step: c.Step, Label: c.Label, PassedOver: c.PassedOver})
+	for _, id := range ids {
+		summary, err := exportByID(ctx, location, id, filepath.Join(dir, earlierDir(id)))
 		if err != nil {
-			return added, err
-		}
-		then, pairs := versionsOf(record.GetLabel(), record.GetStep()), len(apart)
-		apart = slices.DeleteFunc(apart, func(names [2]string) bool {
-			a, hasA := then[names[0]]
-			b, hasB := then[names[1]]
-			return hasA && hasB && a == b
-		})
-		if len(apart) == pairs {
-			continue
-		}
-		summary, err := exportByID(ctx, location, d.Id, filepath.Join(dir, earlierDir(d.Id)))
-		if err != nil {
-			return added, fmt.Errorf("the export lacks checkpoint %d, which a restart may need: %w", d.Id, err)
+			return added, fmt.Errorf("the export lacks checkpoint %d, which a restart may need: %w", id, err)
 		}
 		added = append(added, summary)
 	}
-	return added, nil
+	return added, err
 }
 
 func exportByID(ctx context.Context, location string, id uint64, dir string) (Summary, error) {

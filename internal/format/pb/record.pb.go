@@ -1861,6 +1861,7 @@ type Ledger struct {
 	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`                      // the highest Hold.by for which a checkpoint was pinned
 	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                                  // the nonces of the last few commands that reset the job
 	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                                       // the certificate of identity.pem, from which a purged one is put back
+	ArchiveOf        []byte                 `protobuf:"bytes,300,opt,name=archive_of,json=archiveOf,proto3" json:"archive_of,omitempty"`                   // the identity of the store from which `kedge archive` has filled this one; absent up to release 0.6.0
 	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                       // tells the claimant's kernel and network from all others, for as long as that kernel runs
 	Outdated         uint64                 `protobuf:"varint,71,opt,name=outdated,proto3" json:"outdated,omitempty"`                                      // the newest checkpoint of the job's own line that was deleted when all those kept before it were durable; it goes with the next entry
 	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                        // since the last save, nodes have left the roster that may keep records of which the others know nothing
@@ -2128,6 +2129,13 @@ func (x *Ledger) GetResets() []uint64 {
 func (x *Ledger) GetIdentity() []byte {
 	if x != nil {
 		return x.Identity
+	}
+	return nil
+}
+
+func (x *Ledger) GetArchiveOf() []byte {
+	if x != nil {
+		return x.ArchiveOf
 	}
 	return nil
 }
@@ -2681,7 +2689,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\x90\r\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xb0\r\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2724,7 +2732,9 @@ const file_record_proto_rawDesc = "" +
 	"lastBlowUp\x12\x1b\n" +
 	"\tlast_hold\x18  \x01(\x04R\blastHold\x12\x16\n" +
 	"\x06resets\x18< \x03(\x06R\x06resets\x12\x1a\n" +
-	"\bidentity\x18! \x01(\fR\bidentity\x12\x18\n" +
+	"\bidentity\x18! \x01(\fR\bidentity\x12\x1e\n" +
+	"\n" +
+	"archive_of\x18\xac\x02 \x01(\fR\tarchiveOf\x12\x18\n" +
 	"\amachine\x18\" \x01(\x06R\amachine\x12\x1a\n" +
 	"\boutdated\x18G \x01(\x04R\boutdated\x12\x18\n" +
 	"\aunheard\x18= \x01(\bR\aunheard\x12\x18\n" +

@@ -47,6 +47,9 @@ follow "Keep a restart for each model month"
 S=checkpoints
 for month in 3000 6000 9000; do [[ " $(steps durable) " == *" $month "* ]] || wrong "step $month is not kept: $(op list)"; done
 
+follow "Archive the restarts"
+for month in 3000 6000 9000; do [[ " $(S=../archive steps durable --store-only) " == *" $month "* ]] || wrong "step $month is not archived"; done
+
 follow "Back the job up"
 rm -r checkpoints/checkpoints/*
 follow "Put the backup back"
