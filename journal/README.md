@@ -198,6 +198,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | Entry | Status |
 |---|---|
 | [Handing the job from one allocation to the next](hand-over.md) | Stands |
+| [Keepers, and an allocation that shrinks](keepers.md) | Stands |
 | [The launcher's side of a change of allocation](changing-allocation.md) | Stands |
 | [A chain of Slurm jobs](chains-in-slurm.md) | **Partly.** A late successor now stays: [several-successors](several-successors.md). |
 | [Several successors, and whose turn it is](several-successors.md) | Stands |

@@ -133,6 +133,7 @@ from --topology, or from Slurm's topology.`,
 	f.StringVar(&c.Listen, "listen", c.Listen, "HOST:PORT for control, with data on PORT+1; port 0 picks both")
 	f.StringVar(&c.Advertise, "advertise", "", "the host name or IP address at which other nodes reach this one (default that of --listen, or --host)")
 	f.StringVar(&c.Allocation, "allocation", c.Allocation, "an ID that changes when the job gets new nodes (default from Slurm)")
+	f.BoolVar(&c.Keeper, "keeper", false, "run no ranks: only hold and drain what another allocation hands over")
 	f.BoolVar(&c.TakeOver, "take-over", false, "if another allocation is using the store, wait until it hands the job over")
 	f.IntVar(&c.Nodes, "nodes", 0, "how many nodes the allocation has, if known")
 	f.BoolVar(&c.Tethered, "tethered", false, "end when standard input does, as kedge run's agents do")

@@ -32,6 +32,7 @@ func (c editor) begin(op *pb.Entry_Begin) {
 		c.endRun(run.Id)
 	}
 	c.Serial++
+	c.Keepers = nil // a run needs every node
 	c.Run = proto.CloneOf(op.Run)
 	c.Run.Number, c.Run.Version = c.Serial, c.Version
 	c.Next.Run, c.NextChanged = c.Serial, true

@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/handover"
 	"halyard.example/kedge/internal/control/coordinator/inspect"
+	"halyard.example/kedge/internal/control/coordinator/keepers"
 	"halyard.example/kedge/internal/control/coordinator/orders"
 	"halyard.example/kedge/internal/control/coordinator/repair"
 	"halyard.example/kedge/internal/control/coordinator/restores"
@@ -80,6 +81,7 @@ type Coordinator struct {
 	collector  *collect.Collector
 	summarizer *summaries.Summarizer
 	repairer   *repair.Repairer
+	keepers    *keepers.Keepers
 	clock      *timekeeper.Clock
 	handover   *handover.Handover
 	storeLog   *storelog.Writer
@@ -112,12 +114,13 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.collector = collect.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.work, c.attempts, c.restores)
 	c.summarizer = summaries.New(c.term, c.copies)
 	c.repairer = repair.New(c.term, c.fleet, c.roles, c.copies, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector)
+	c.keepers = keepers.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.tasks, c.inspector, c.work, c.attempts, c.collector)
 	c.clock = timekeeper.New(c.term, c.fleet, c.runs, c.restores)
 	c.handover = handover.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.work, c.attempts, c.collector)
 	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.confirmer, c.runs, c.copies, c.work, c.collector, c.clock)
 	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.tasks, c.attempts, c.restores, c.collector)
 	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.work, c.attempts, c.restores, c.collector, c.clock, c.storeLog)
-	c.desk = commands.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector, c.handover, c.reporter)
+	c.desk = commands.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector, c.keepers, c.handover, c.reporter)
 	return c
 }
 
@@ -145,6 +148,9 @@ func (c *Coordinator) Step(now time.Time) Output {
 	c.storeLog.Step()
 	out.Downs = c.sender.Send()
 	for _, farewell := range c.handover.Released() {
+		out.Downs = append(out.Downs, orders.Down(farewell))
+	}
+	for _, farewell := range c.keepers.Released() {
 		out.Downs = append(out.Downs, orders.Down(farewell))
 	}
 	out.Entries, out.Jobs, out.Again = c.term.Flush()
@@ -185,6 +191,7 @@ func (c *Coordinator) serve() {
 	c.work.StepFlaws()
 	c.work.StepDrain(c.desk.DrainWishes(), c.collector.SweepsBehind())
 	c.repairer.Step()
+	c.keepers.Step()
 	c.handover.Step()
 }
 

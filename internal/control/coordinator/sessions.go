@@ -10,7 +10,7 @@ import (
 // Connect starts a node's session, and ends any earlier one. Sessions are
 // numbered from 1. The node's copies count only from its new report on.
 func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
-	if c.handover.Receive(session, first) {
+	if c.handover.Receive(session, first) || c.keepers.TurnsAway(session, first.Hello) {
 		return
 	}
 	n, restarted := c.fleet.Greet(first.Hello)

@@ -74,7 +74,7 @@ func (x Checkpoint_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Checkpoint_Stage.Descriptor instead.
 func (Checkpoint_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Route is what can save it.
@@ -124,7 +124,7 @@ func (x Checkpoint_Route) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Checkpoint_Route.Descriptor instead.
 func (Checkpoint_Route) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4, 1}
+	return file_catalog_proto_rawDescGZIP(), []int{5, 1}
 }
 
 type Run_Standing int32
@@ -173,7 +173,7 @@ func (x Run_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Standing.Descriptor instead.
 func (Run_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Catalog struct {
@@ -216,6 +216,7 @@ type Catalog struct {
 	HalfDrained    []*HalfDrained `protobuf:"bytes,52,rep,name=half_drained,json=halfDrained,proto3" json:"half_drained,omitempty"`        // as the claim found them
 	Cession        *Cession       `protobuf:"bytes,140,opt,name=cession,proto3" json:"cession,omitempty"`                                  // once set, no run begins in this epoch
 	GivenBack      bool           `protobuf:"varint,141,opt,name=given_back,json=givenBack,proto3" json:"given_back,omitempty"`            // the job is left to the donors, so they are not released at their own wish
+	Keepers        *Keepers       `protobuf:"bytes,500,opt,name=keepers,proto3" json:"keepers,omitempty"`                                  // set while the allocation shrinks, and afterwards until a run begins
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -502,6 +503,98 @@ func (x *Catalog) GetGivenBack() bool {
 	return false
 }
 
+func (x *Catalog) GetKeepers() *Keepers {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
+// Keepers are the nodes that stay when an allocation shrinks. With no names, the shrinking is called off.
+type Keepers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`                                                                           // sorted
+	Zones         map[string]string      `protobuf:"bytes,2,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by rack, as the job had them
+	Wanted        uint32                 `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`                                                                        // these two as in Shrink
+	Most          uint32                 `protobuf:"varint,4,opt,name=most,proto3" json:"most,omitempty"`
+	Released      uint64                 `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"`                   // the version at which the roster dropped the other nodes; 0 until then
+	CalledOff     string                 `protobuf:"bytes,6,opt,name=called_off,json=calledOff,proto3" json:"called_off,omitempty"` // why
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keepers) Reset() {
+	*x = Keepers{}
+	mi := &file_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keepers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keepers) ProtoMessage() {}
+
+func (x *Keepers) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
+func (*Keepers) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Keepers) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Keepers) GetZones() map[string]string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *Keepers) GetWanted() uint32 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
+}
+
+func (x *Keepers) GetMost() uint32 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+func (x *Keepers) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
+}
+
+func (x *Keepers) GetCalledOff() string {
+	if x != nil {
+		return x.CalledOff
+	}
+	return ""
+}
+
 // HalfDrained is an earlier epoch's saved checkpoint, of which the store has the record and some bundles.
 type HalfDrained struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -513,7 +606,7 @@ type HalfDrained struct {
 
 func (x *HalfDrained) Reset() {
 	*x = HalfDrained{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +618,7 @@ func (x *HalfDrained) String() string {
 func (*HalfDrained) ProtoMessage() {}
 
 func (x *HalfDrained) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +631,7 @@ func (x *HalfDrained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HalfDrained.ProtoReflect.Descriptor instead.
 func (*HalfDrained) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HalfDrained) GetRecord() *Record {
@@ -567,7 +660,7 @@ type Cession struct {
 
 func (x *Cession) Reset() {
 	*x = Cession{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +672,7 @@ func (x *Cession) String() string {
 func (*Cession) ProtoMessage() {}
 
 func (x *Cession) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +685,7 @@ func (x *Cession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cession.ProtoReflect.Descriptor instead.
 func (*Cession) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Cession) GetTo() string {
@@ -627,7 +720,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +732,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +745,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Absence) GetName() string {
@@ -693,7 +786,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +798,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +811,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Checkpoint) GetRecord() *Record {
@@ -812,7 +905,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +917,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +930,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Run) GetId() string {
@@ -990,7 +1083,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1095,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1108,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Round) GetChoice() *Choice {
@@ -1044,7 +1137,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1149,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1162,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7}
+	return file_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Drain) GetId() uint64 {
@@ -1109,7 +1202,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1214,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1227,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{8}
+	return file_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Batch) GetEntries() []*Entry {
@@ -1187,6 +1280,7 @@ type Entry struct {
 	//	*Entry_MissDonors
 	//	*Entry_RecallDonors
 	//	*Entry_GiveBack
+	//	*Entry_Keepers
 	Op            isEntry_Op `protobuf_oneof:"op"`
 	Idle          []string   `protobuf:"bytes,62,rep,name=idle,proto3" json:"idle,omitempty"`         // with standing: as in Run
 	Command       uint64     `protobuf:"fixed64,61,opt,name=command,proto3" json:"command,omitempty"` // with a reset or a rollback's commit: the command's nonce
@@ -1196,7 +1290,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1302,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1315,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9}
+	return file_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetOp() isEntry_Op {
@@ -1582,6 +1676,15 @@ func (x *Entry) GetGiveBack() bool {
 	return false
 }
 
+func (x *Entry) GetKeepers() *Keepers {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_Keepers); ok {
+			return x.Keepers
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetIdle() []string {
 	if x != nil {
 		return x.Idle
@@ -1756,6 +1859,10 @@ type Entry_GiveBack struct {
 	GiveBack bool `protobuf:"varint,144,opt,name=give_back,json=giveBack,proto3,oneof"`
 }
 
+type Entry_Keepers struct {
+	Keepers *Keepers `protobuf:"bytes,500,opt,name=keepers,proto3,oneof"`
+}
+
 func (*Entry_Barrier) isEntry_Op() {}
 
 func (*Entry_Members_) isEntry_Op() {}
@@ -1834,6 +1941,8 @@ func (*Entry_RecallDonors) isEntry_Op() {}
 
 func (*Entry_GiveBack) isEntry_Op() {}
 
+func (*Entry_Keepers) isEntry_Op() {}
+
 // Health is the evidence against it.
 type Checkpoint_Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1849,7 +1958,7 @@ type Checkpoint_Health struct {
 
 func (x *Checkpoint_Health) Reset() {
 	*x = Checkpoint_Health{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1970,7 @@ func (x *Checkpoint_Health) String() string {
 func (*Checkpoint_Health) ProtoMessage() {}
 
 func (x *Checkpoint_Health) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1983,7 @@ func (x *Checkpoint_Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint_Health.ProtoReflect.Descriptor instead.
 func (*Checkpoint_Health) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Checkpoint_Health) GetLost() bool {
@@ -1930,7 +2039,7 @@ type Entry_Members struct {
 
 func (x *Entry_Members) Reset() {
 	*x = Entry_Members{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2051,7 @@ func (x *Entry_Members) String() string {
 func (*Entry_Members) ProtoMessage() {}
 
 func (x *Entry_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2064,7 @@ func (x *Entry_Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Members.ProtoReflect.Descriptor instead.
 func (*Entry_Members) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Entry_Members) GetJoin() []*Member {
@@ -1989,7 +2098,7 @@ type Entry_Begin struct {
 
 func (x *Entry_Begin) Reset() {
 	*x = Entry_Begin{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2110,7 @@ func (x *Entry_Begin) String() string {
 func (*Entry_Begin) ProtoMessage() {}
 
 func (x *Entry_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2123,7 @@ func (x *Entry_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Begin.ProtoReflect.Descriptor instead.
 func (*Entry_Begin) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9, 1}
+	return file_catalog_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *Entry_Begin) GetRun() *Run {
@@ -2043,7 +2152,7 @@ type Entry_Commit struct {
 
 func (x *Entry_Commit) Reset() {
 	*x = Entry_Commit{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2164,7 @@ func (x *Entry_Commit) String() string {
 func (*Entry_Commit) ProtoMessage() {}
 
 func (x *Entry_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2177,7 @@ func (x *Entry_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Commit.ProtoReflect.Descriptor instead.
 func (*Entry_Commit) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9, 2}
+	return file_catalog_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *Entry_Commit) GetRecord() *Record {
@@ -2110,7 +2219,7 @@ type Entry_Drained struct {
 
 func (x *Entry_Drained) Reset() {
 	*x = Entry_Drained{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2231,7 @@ func (x *Entry_Drained) String() string {
 func (*Entry_Drained) ProtoMessage() {}
 
 func (x *Entry_Drained) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2244,7 @@ func (x *Entry_Drained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Drained.ProtoReflect.Descriptor instead.
 func (*Entry_Drained) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9, 3}
+	return file_catalog_proto_rawDescGZIP(), []int{10, 3}
 }
 
 func (x *Entry_Drained) GetId() uint64 {
@@ -2170,7 +2279,7 @@ type Entry_ViaStore struct {
 
 func (x *Entry_ViaStore) Reset() {
 	*x = Entry_ViaStore{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2291,7 @@ func (x *Entry_ViaStore) String() string {
 func (*Entry_ViaStore) ProtoMessage() {}
 
 func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2304,7 @@ func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_ViaStore.ProtoReflect.Descriptor instead.
 func (*Entry_ViaStore) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9, 4}
+	return file_catalog_proto_rawDescGZIP(), []int{10, 4}
 }
 
 func (x *Entry_ViaStore) GetId() uint64 {
@@ -2229,7 +2338,7 @@ type Entry_Abandon struct {
 
 func (x *Entry_Abandon) Reset() {
 	*x = Entry_Abandon{}
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2350,7 @@ func (x *Entry_Abandon) String() string {
 func (*Entry_Abandon) ProtoMessage() {}
 
 func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2363,7 @@ func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Abandon.ProtoReflect.Descriptor instead.
 func (*Entry_Abandon) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9, 5}
+	return file_catalog_proto_rawDescGZIP(), []int{10, 5}
 }
 
 func (x *Entry_Abandon) GetId() uint64 {
@@ -2281,7 +2390,7 @@ type Entry_Roll struct {
 
 func (x *Entry_Roll) Reset() {
 	*x = Entry_Roll{}
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2402,7 @@ func (x *Entry_Roll) String() string {
 func (*Entry_Roll) ProtoMessage() {}
 
 func (x *Entry_Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2415,7 @@ func (x *Entry_Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Roll.ProtoReflect.Descriptor instead.
 func (*Entry_Roll) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{9, 6}
+	return file_catalog_proto_rawDescGZIP(), []int{10, 6}
 }
 
 func (x *Entry_Roll) GetDown() []*Absence {
@@ -2328,7 +2437,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\rfitness.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\x9d\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\xc8\n" +
 	"\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
@@ -2374,7 +2483,20 @@ const file_catalog_proto_rawDesc = "" +
 	"\fhalf_drained\x184 \x03(\v2\x12.kedge.HalfDrainedR\vhalfDrained\x12)\n" +
 	"\acession\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionR\acession\x12\x1e\n" +
 	"\n" +
-	"given_back\x18\x8d\x01 \x01(\bR\tgivenBack\"J\n" +
+	"given_back\x18\x8d\x01 \x01(\bR\tgivenBack\x12)\n" +
+	"\akeepers\x18\xf4\x03 \x01(\v2\x0e.kedge.KeepersR\akeepers\"\xf1\x01\n" +
+	"\aKeepers\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12/\n" +
+	"\x05zones\x18\x02 \x03(\v2\x19.kedge.Keepers.ZonesEntryR\x05zones\x12\x16\n" +
+	"\x06wanted\x18\x03 \x01(\rR\x06wanted\x12\x12\n" +
+	"\x04most\x18\x04 \x01(\rR\x04most\x12\x1a\n" +
+	"\breleased\x18\x05 \x01(\x04R\breleased\x12\x1d\n" +
+	"\n" +
+	"called_off\x18\x06 \x01(\tR\tcalledOff\x1a8\n" +
+	"\n" +
+	"ZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"J\n" +
 	"\vHalfDrained\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x14\n" +
 	"\x05found\x18\x02 \x03(\bR\x05found\"E\n" +
@@ -2457,7 +2579,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\x97\x10\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xc4\x10\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -2499,7 +2621,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\vmiss_donors\x18\x8e\x01 \x01(\bH\x00R\n" +
 	"missDonors\x12&\n" +
 	"\rrecall_donors\x18\x8f\x01 \x01(\bH\x00R\frecallDonors\x12\x1e\n" +
-	"\tgive_back\x18\x90\x01 \x01(\bH\x00R\bgiveBack\x12\x12\n" +
+	"\tgive_back\x18\x90\x01 \x01(\bH\x00R\bgiveBack\x12+\n" +
+	"\akeepers\x18\xf4\x03 \x01(\v2\x0e.kedge.KeepersH\x00R\akeepers\x12\x12\n" +
 	"\x04idle\x18> \x03(\tR\x04idle\x12\x18\n" +
 	"\acommand\x18= \x01(\x06R\acommand\x1ab\n" +
 	"\aMembers\x12!\n" +
@@ -2544,99 +2667,104 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_catalog_proto_goTypes = []any{
 	(Checkpoint_Stage)(0),     // 0: kedge.Checkpoint.Stage
 	(Checkpoint_Route)(0),     // 1: kedge.Checkpoint.Route
 	(Run_Standing)(0),         // 2: kedge.Run.Standing
 	(*Catalog)(nil),           // 3: kedge.Catalog
-	(*HalfDrained)(nil),       // 4: kedge.HalfDrained
-	(*Cession)(nil),           // 5: kedge.Cession
-	(*Absence)(nil),           // 6: kedge.Absence
-	(*Checkpoint)(nil),        // 7: kedge.Checkpoint
-	(*Run)(nil),               // 8: kedge.Run
-	(*Round)(nil),             // 9: kedge.Round
-	(*Drain)(nil),             // 10: kedge.Drain
-	(*Batch)(nil),             // 11: kedge.Batch
-	(*Entry)(nil),             // 12: kedge.Entry
-	(*Checkpoint_Health)(nil), // 13: kedge.Checkpoint.Health
-	(*Entry_Members)(nil),     // 14: kedge.Entry.Members
-	(*Entry_Begin)(nil),       // 15: kedge.Entry.Begin
-	(*Entry_Commit)(nil),      // 16: kedge.Entry.Commit
-	(*Entry_Drained)(nil),     // 17: kedge.Entry.Drained
-	(*Entry_ViaStore)(nil),    // 18: kedge.Entry.ViaStore
-	(*Entry_Abandon)(nil),     // 19: kedge.Entry.Abandon
-	(*Entry_Roll)(nil),        // 20: kedge.Entry.Roll
-	(*Member)(nil),            // 21: kedge.Member
-	(*Ailment)(nil),           // 22: kedge.Ailment
-	(*Ledger)(nil),            // 23: kedge.Ledger
-	(*Notices)(nil),           // 24: kedge.Notices
-	(*Totals)(nil),            // 25: kedge.Totals
-	(*Event)(nil),             // 26: kedge.Event
-	(*Record)(nil),            // 27: kedge.Record
-	(*Outcome)(nil),           // 28: kedge.Outcome
-	(*Choice)(nil),            // 29: kedge.Choice
-	(*Upkeep)(nil),            // 30: kedge.Upkeep
-	(*Timesheet)(nil),         // 31: kedge.Timesheet
-	(*Lineage)(nil),           // 32: kedge.Lineage
-	(*Skip)(nil),              // 33: kedge.Skip
+	(*Keepers)(nil),           // 4: kedge.Keepers
+	(*HalfDrained)(nil),       // 5: kedge.HalfDrained
+	(*Cession)(nil),           // 6: kedge.Cession
+	(*Absence)(nil),           // 7: kedge.Absence
+	(*Checkpoint)(nil),        // 8: kedge.Checkpoint
+	(*Run)(nil),               // 9: kedge.Run
+	(*Round)(nil),             // 10: kedge.Round
+	(*Drain)(nil),             // 11: kedge.Drain
+	(*Batch)(nil),             // 12: kedge.Batch
+	(*Entry)(nil),             // 13: kedge.Entry
+	nil,                       // 14: kedge.Keepers.ZonesEntry
+	(*Checkpoint_Health)(nil), // 15: kedge.Checkpoint.Health
+	(*Entry_Members)(nil),     // 16: kedge.Entry.Members
+	(*Entry_Begin)(nil),       // 17: kedge.Entry.Begin
+	(*Entry_Commit)(nil),      // 18: kedge.Entry.Commit
+	(*Entry_Drained)(nil),     // 19: kedge.Entry.Drained
+	(*Entry_ViaStore)(nil),    // 20: kedge.Entry.ViaStore
+	(*Entry_Abandon)(nil),     // 21: kedge.Entry.Abandon
+	(*Entry_Roll)(nil),        // 22: kedge.Entry.Roll
+	(*Member)(nil),            // 23: kedge.Member
+	(*Ailment)(nil),           // 24: kedge.Ailment
+	(*Ledger)(nil),            // 25: kedge.Ledger
+	(*Notices)(nil),           // 26: kedge.Notices
+	(*Totals)(nil),            // 27: kedge.Totals
+	(*Event)(nil),             // 28: kedge.Event
+	(*Record)(nil),            // 29: kedge.Record
+	(*Outcome)(nil),           // 30: kedge.Outcome
+	(*Choice)(nil),            // 31: kedge.Choice
+	(*Upkeep)(nil),            // 32: kedge.Upkeep
+	(*Timesheet)(nil),         // 33: kedge.Timesheet
+	(*Lineage)(nil),           // 34: kedge.Lineage
+	(*Skip)(nil),              // 35: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
-	7,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
-	21, // 1: kedge.Catalog.members:type_name -> kedge.Member
-	6,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
-	22, // 3: kedge.Catalog.ailments:type_name -> kedge.Ailment
-	8,  // 4: kedge.Catalog.run:type_name -> kedge.Run
-	10, // 5: kedge.Catalog.drain:type_name -> kedge.Drain
-	23, // 6: kedge.Catalog.next:type_name -> kedge.Ledger
-	23, // 7: kedge.Catalog.pending:type_name -> kedge.Ledger
-	23, // 8: kedge.Catalog.stored:type_name -> kedge.Ledger
-	24, // 9: kedge.Catalog.unstored:type_name -> kedge.Notices
-	25, // 10: kedge.Catalog.totals:type_name -> kedge.Totals
-	26, // 11: kedge.Catalog.events:type_name -> kedge.Event
-	21, // 12: kedge.Catalog.electorate:type_name -> kedge.Member
-	4,  // 13: kedge.Catalog.half_drained:type_name -> kedge.HalfDrained
-	5,  // 14: kedge.Catalog.cession:type_name -> kedge.Cession
-	27, // 15: kedge.HalfDrained.record:type_name -> kedge.Record
-	27, // 16: kedge.Checkpoint.record:type_name -> kedge.Record
-	0,  // 17: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
-	1,  // 18: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
-	13, // 19: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
-	28, // 20: kedge.Run.outcomes:type_name -> kedge.Outcome
-	9,  // 21: kedge.Run.rounds:type_name -> kedge.Round
-	29, // 22: kedge.Run.verdict:type_name -> kedge.Choice
-	2,  // 23: kedge.Run.standing:type_name -> kedge.Run.Standing
-	29, // 24: kedge.Round.choice:type_name -> kedge.Choice
-	12, // 25: kedge.Batch.entries:type_name -> kedge.Entry
-	14, // 26: kedge.Entry.members:type_name -> kedge.Entry.Members
-	27, // 27: kedge.Entry.adopt:type_name -> kedge.Record
-	15, // 28: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	28, // 29: kedge.Entry.skip:type_name -> kedge.Outcome
-	16, // 30: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	29, // 31: kedge.Entry.choose:type_name -> kedge.Choice
-	10, // 32: kedge.Entry.drain:type_name -> kedge.Drain
-	17, // 33: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	26, // 34: kedge.Entry.event:type_name -> kedge.Event
-	24, // 35: kedge.Entry.notices:type_name -> kedge.Notices
-	18, // 36: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
-	19, // 37: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
-	20, // 38: kedge.Entry.roll:type_name -> kedge.Entry.Roll
-	22, // 39: kedge.Entry.ailment:type_name -> kedge.Ailment
-	30, // 40: kedge.Entry.upkeep:type_name -> kedge.Upkeep
-	31, // 41: kedge.Entry.timesheet:type_name -> kedge.Timesheet
-	2,  // 42: kedge.Entry.standing:type_name -> kedge.Run.Standing
-	5,  // 43: kedge.Entry.cede:type_name -> kedge.Cession
-	21, // 44: kedge.Entry.Members.join:type_name -> kedge.Member
-	8,  // 45: kedge.Entry.Begin.run:type_name -> kedge.Run
-	32, // 46: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	27, // 47: kedge.Entry.Commit.record:type_name -> kedge.Record
-	33, // 48: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	6,  // 49: kedge.Entry.Roll.down:type_name -> kedge.Absence
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	8,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
+	23, // 1: kedge.Catalog.members:type_name -> kedge.Member
+	7,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
+	24, // 3: kedge.Catalog.ailments:type_name -> kedge.Ailment
+	9,  // 4: kedge.Catalog.run:type_name -> kedge.Run
+	11, // 5: kedge.Catalog.drain:type_name -> kedge.Drain
+	25, // 6: kedge.Catalog.next:type_name -> kedge.Ledger
+	25, // 7: kedge.Catalog.pending:type_name -> kedge.Ledger
+	25, // 8: kedge.Catalog.stored:type_name -> kedge.Ledger
+	26, // 9: kedge.Catalog.unstored:type_name -> kedge.Notices
+	27, // 10: kedge.Catalog.totals:type_name -> kedge.Totals
+	28, // 11: kedge.Catalog.events:type_name -> kedge.Event
+	23, // 12: kedge.Catalog.electorate:type_name -> kedge.Member
+	5,  // 13: kedge.Catalog.half_drained:type_name -> kedge.HalfDrained
+	6,  // 14: kedge.Catalog.cession:type_name -> kedge.Cession
+	4,  // 15: kedge.Catalog.keepers:type_name -> kedge.Keepers
+	14, // 16: kedge.Keepers.zones:type_name -> kedge.Keepers.ZonesEntry
+	29, // 17: kedge.HalfDrained.record:type_name -> kedge.Record
+	29, // 18: kedge.Checkpoint.record:type_name -> kedge.Record
+	0,  // 19: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
+	1,  // 20: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
+	15, // 21: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
+	30, // 22: kedge.Run.outcomes:type_name -> kedge.Outcome
+	10, // 23: kedge.Run.rounds:type_name -> kedge.Round
+	31, // 24: kedge.Run.verdict:type_name -> kedge.Choice
+	2,  // 25: kedge.Run.standing:type_name -> kedge.Run.Standing
+	31, // 26: kedge.Round.choice:type_name -> kedge.Choice
+	13, // 27: kedge.Batch.entries:type_name -> kedge.Entry
+	16, // 28: kedge.Entry.members:type_name -> kedge.Entry.Members
+	29, // 29: kedge.Entry.adopt:type_name -> kedge.Record
+	17, // 30: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	30, // 31: kedge.Entry.skip:type_name -> kedge.Outcome
+	18, // 32: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	31, // 33: kedge.Entry.choose:type_name -> kedge.Choice
+	11, // 34: kedge.Entry.drain:type_name -> kedge.Drain
+	19, // 35: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	28, // 36: kedge.Entry.event:type_name -> kedge.Event
+	26, // 37: kedge.Entry.notices:type_name -> kedge.Notices
+	20, // 38: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
+	21, // 39: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
+	22, // 40: kedge.Entry.roll:type_name -> kedge.Entry.Roll
+	24, // 41: kedge.Entry.ailment:type_name -> kedge.Ailment
+	32, // 42: kedge.Entry.upkeep:type_name -> kedge.Upkeep
+	33, // 43: kedge.Entry.timesheet:type_name -> kedge.Timesheet
+	2,  // 44: kedge.Entry.standing:type_name -> kedge.Run.Standing
+	6,  // 45: kedge.Entry.cede:type_name -> kedge.Cession
+	4,  // 46: kedge.Entry.keepers:type_name -> kedge.Keepers
+	23, // 47: kedge.Entry.Members.join:type_name -> kedge.Member
+	9,  // 48: kedge.Entry.Begin.run:type_name -> kedge.Run
+	34, // 49: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	29, // 50: kedge.Entry.Commit.record:type_name -> kedge.Record
+	35, // 51: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	7,  // 52: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2651,7 +2779,7 @@ func file_catalog_proto_init() {
 	file_session_proto_init()
 	file_timesheet_proto_init()
 	file_upkeep_proto_init()
-	file_catalog_proto_msgTypes[9].OneofWrappers = []any{
+	file_catalog_proto_msgTypes[10].OneofWrappers = []any{
 		(*Entry_Barrier)(nil),
 		(*Entry_Members_)(nil),
 		(*Entry_Activate)(nil),
@@ -2691,6 +2819,7 @@ func file_catalog_proto_init() {
 		(*Entry_MissDonors)(nil),
 		(*Entry_RecallDonors)(nil),
 		(*Entry_GiveBack)(nil),
+		(*Entry_Keepers)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2698,7 +2827,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

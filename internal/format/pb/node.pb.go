@@ -212,6 +212,8 @@ type Hello struct {
 	Within         []string               `protobuf:"bytes,240,rep,name=within,proto3" json:"within,omitempty"`      // the wider domains around its own, from the widest down
 	Gateway        uint64                 `protobuf:"fixed64,260,opt,name=gateway,proto3" json:"gateway,omitempty"`  // the same for nodes that reach the store at the same address
 	Tethered       bool                   `protobuf:"varint,170,opt,name=tethered,proto3" json:"tethered,omitempty"` // it ends with the `kedge run` that started it
+	Keeper         bool                   `protobuf:"varint,500,opt,name=keeper,proto3" json:"keeper,omitempty"`     // its allocation runs no model, and only holds and drains checkpoints
+	Room           int64                  `protobuf:"varint,501,opt,name=room,proto3" json:"room,omitempty"`         // as keeper_room in Usage, when it started
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -356,6 +358,20 @@ func (x *Hello) GetTethered() bool {
 		return x.Tethered
 	}
 	return false
+}
+
+func (x *Hello) GetKeeper() bool {
+	if x != nil {
+		return x.Keeper
+	}
+	return false
+}
+
+func (x *Hello) GetRoom() int64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
 }
 
 // DiskSite is where a node keeps its disk's ID. Another node that finds it there has the same file system.
@@ -1914,6 +1930,7 @@ type Usage struct {
 	OwnRefusals   uint64                 `protobuf:"varint,8,opt,name=own_refusals,json=ownRefusals,proto3" json:"own_refusals,omitempty"` // those of them that were its own ranks'
 	MemoryRoom    int64                  `protobuf:"varint,90,opt,name=memory_room,json=memoryRoom,proto3" json:"memory_room,omitempty"`   // memory_cap, or less if the ranks leave less; compare it with need.Room.Buffers
 	Workplace     *Workplace             `protobuf:"bytes,110,opt,name=workplace,proto3" json:"workplace,omitempty"`
+	KeeperRoom    int64                  `protobuf:"varint,500,opt,name=keeper_room,json=keeperRoom,proto3" json:"keeper_room,omitempty"` // the bytes of copies that it could hold in all, if no ranks were to return
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2018,6 +2035,13 @@ func (x *Usage) GetWorkplace() *Workplace {
 	return nil
 }
 
+func (x *Usage) GetKeeperRoom() int64 {
+	if x != nil {
+		return x.KeeperRoom
+	}
+	return 0
+}
+
 // Workplace is where an agent does the work that a link, a disk or the store paces, while its ranks compute.
 type Workplace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2102,6 +2126,7 @@ type Orders struct {
 	// Those of drop that the leader knew to be inherited. Any other that is has become so since, and stays, for another node may now count on it.
 	Disinherited  []uint64    `protobuf:"fixed64,220,rep,packed,name=disinherited,proto3" json:"disinherited,omitempty"`
 	StoreFails    bool        `protobuf:"varint,221,opt,name=store_fails,json=storeFails,proto3" json:"store_fails,omitempty"`          // for a diskless spare: any dispensable holding may then have to stay beside that restore
+	Keeper        bool        `protobuf:"varint,500,opt,name=keeper,proto3" json:"keeper,omitempty"`                                    // no ranks will return to this node, so copies may have their memory and cores
 	Lossy         bool        `protobuf:"varint,142,opt,name=lossy,proto3" json:"lossy,omitempty"`                                      // some node or domain is sick for losing packets
 	LargestBundle int64       `protobuf:"varint,150,opt,name=largest_bundle,json=largestBundle,proto3" json:"largest_bundle,omitempty"` // for a diskless spare, which keeps room to restore it
 	RoomComes     bool        `protobuf:"varint,34,opt,name=room_comes,json=roomComes,proto3" json:"room_comes,omitempty"`              // copies in memory wait only for a look at the store, so a diskless node needs no new buffers
@@ -2306,6 +2331,13 @@ func (x *Orders) GetDisinherited() []uint64 {
 func (x *Orders) GetStoreFails() bool {
 	if x != nil {
 		return x.StoreFails
+	}
+	return false
+}
+
+func (x *Orders) GetKeeper() bool {
+	if x != nil {
+		return x.Keeper
 	}
 	return false
 }
@@ -3220,7 +3252,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\xe8\x03\n" +
+	"node.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\x96\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12 \n" +
@@ -3241,7 +3273,9 @@ const file_node_proto_rawDesc = "" +
 	"\tdisk_site\x18\r \x01(\v2\x0f.kedge.DiskSiteR\bdiskSite\x12\x17\n" +
 	"\x06within\x18\xf0\x01 \x03(\tR\x06within\x12\x19\n" +
 	"\agateway\x18\x84\x02 \x01(\x06R\agateway\x12\x1b\n" +
-	"\btethered\x18\xaa\x01 \x01(\bR\btethered\"H\n" +
+	"\btethered\x18\xaa\x01 \x01(\bR\btethered\x12\x17\n" +
+	"\x06keeper\x18\xf4\x03 \x01(\bR\x06keeper\x12\x13\n" +
+	"\x04room\x18\xf5\x03 \x01(\x03R\x04room\"H\n" +
 	"\bDiskSite\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x12\n" +
@@ -3402,7 +3436,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xd3\x02\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xf5\x02\n" +
 	"\x05Usage\x12\x1f\n" +
 	"\vmemory_used\x18\x01 \x01(\x03R\n" +
 	"memoryUsed\x12\x1d\n" +
@@ -3417,10 +3451,12 @@ const file_node_proto_rawDesc = "" +
 	"\fown_refusals\x18\b \x01(\x04R\vownRefusals\x12\x1f\n" +
 	"\vmemory_room\x18Z \x01(\x03R\n" +
 	"memoryRoom\x12.\n" +
-	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\"K\n" +
+	"\tworkplace\x18n \x01(\v2\x10.kedge.WorkplaceR\tworkplace\x12 \n" +
+	"\vkeeper_room\x18\xf4\x03 \x01(\x03R\n" +
+	"keeperRoom\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xb5\a\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xce\a\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12 \n" +
@@ -3452,7 +3488,8 @@ const file_node_proto_rawDesc = "" +
 	"bequeathed\x12#\n" +
 	"\fdisinherited\x18\xdc\x01 \x03(\x06R\fdisinherited\x12 \n" +
 	"\vstore_fails\x18\xdd\x01 \x01(\bR\n" +
-	"storeFails\x12\x15\n" +
+	"storeFails\x12\x17\n" +
+	"\x06keeper\x18\xf4\x03 \x01(\bR\x06keeper\x12\x15\n" +
 	"\x05lossy\x18\x8e\x01 \x01(\bR\x05lossy\x12&\n" +
 	"\x0elargest_bundle\x18\x96\x01 \x01(\x03R\rlargestBundle\x12\x1d\n" +
 	"\n" +

@@ -49,6 +49,7 @@ const (
 	Command_FORGO     Command_Verb = 42  // donor from asks to be released as soon as nothing depends on it
 	Command_GIVE_BACK Command_Verb = 43  // from asks that its donors are kept
 	Command_ABANDON   Command_Verb = 210 // the restore of after_run must not succeed, if its status still has a newer checkpoint, since the sender is going to end it
+	Command_SHRINK    Command_Verb = 500 // answers status once only keepers are needed, and the store log says so; after an error, every node is still needed
 	Command_RELAUNCH  Command_Verb = 300 // asks `kedge run` to stop the job and launch it again
 	Command_REQUEUE   Command_Verb = 200 // the `kedge run` named in from will requeue its job, unless the status that answers has a halt; later halts fail
 )
@@ -78,6 +79,7 @@ var (
 		42:  "FORGO",
 		43:  "GIVE_BACK",
 		210: "ABANDON",
+		500: "SHRINK",
 		300: "RELAUNCH",
 		200: "REQUEUE",
 	}
@@ -104,6 +106,7 @@ var (
 		"FORGO":            42,
 		"GIVE_BACK":        43,
 		"ABANDON":          210,
+		"SHRINK":           500,
 		"RELAUNCH":         300,
 		"REQUEUE":          200,
 	}
@@ -159,6 +162,7 @@ type Command struct {
 	AfterRun      string                 `protobuf:"bytes,144,opt,name=after_run,json=afterRun,proto3" json:"after_run,omitempty"` // STAGE and ABANDON: the leader's run before the launch
 	Size          uint32                 `protobuf:"varint,143,opt,name=size,proto3" json:"size,omitempty"`                        // STAGE: the ranks of the coming run
 	Slots         uint32                 `protobuf:"varint,145,opt,name=slots,proto3" json:"slots,omitempty"`                      // STAGE: if not 0, its launcher deals them to this many nodes in blocks, whose sizes are only a guess
+	Shrink        *Shrink                `protobuf:"bytes,500,opt,name=shrink,proto3" json:"shrink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +344,74 @@ func (x *Command) GetSlots() uint32 {
 	return 0
 }
 
+func (x *Command) GetShrink() *Shrink {
+	if x != nil {
+		return x.Shrink
+	}
+	return nil
+}
+
+// Shrink says how many nodes are to stay as keepers.
+type Shrink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Wanted        uint32                 `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Most          uint32                 `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"` // if those lack the room
+	Stay          []string               `protobuf:"bytes,3,rep,name=stay,proto3" json:"stay,omitempty"`  // nodes that cannot be given back in any case
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shrink) Reset() {
+	*x = Shrink{}
+	mi := &file_operator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shrink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shrink) ProtoMessage() {}
+
+func (x *Shrink) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shrink.ProtoReflect.Descriptor instead.
+func (*Shrink) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Shrink) GetWanted() uint32 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
+}
+
+func (x *Shrink) GetMost() uint32 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+func (x *Shrink) GetStay() []string {
+	if x != nil {
+		return x.Stay
+	}
+	return nil
+}
+
 type Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -351,7 +423,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_operator_proto_msgTypes[1]
+	mi := &file_operator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +435,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[1]
+	mi := &file_operator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +448,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{1}
+	return file_operator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Stage) GetNode() string {
@@ -420,7 +492,7 @@ type Launcher struct {
 
 func (x *Launcher) Reset() {
 	*x = Launcher{}
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +504,7 @@ func (x *Launcher) String() string {
 func (*Launcher) ProtoMessage() {}
 
 func (x *Launcher) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +517,7 @@ func (x *Launcher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launcher.ProtoReflect.Descriptor instead.
 func (*Launcher) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{2}
+	return file_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Launcher) GetAgeMs() int64 {
@@ -539,7 +611,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +623,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +636,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{3}
+	return file_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Answer) GetError() string {
@@ -623,7 +695,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +707,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +720,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{4}
+	return file_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Finding) GetId() uint64 {
@@ -707,7 +779,7 @@ type RestorePlan struct {
 
 func (x *RestorePlan) Reset() {
 	*x = RestorePlan{}
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +791,7 @@ func (x *RestorePlan) String() string {
 func (*RestorePlan) ProtoMessage() {}
 
 func (x *RestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +804,7 @@ func (x *RestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePlan.ProtoReflect.Descriptor instead.
 func (*RestorePlan) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{5}
+	return file_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestorePlan) GetId() uint64 {
@@ -782,7 +854,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\vblame.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\x80\a\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xb5\a\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -806,7 +878,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x06stages\x18\x8e\x01 \x03(\v2\f.kedge.StageR\x06stages\x12\x1c\n" +
 	"\tafter_run\x18\x90\x01 \x01(\tR\bafterRun\x12\x13\n" +
 	"\x04size\x18\x8f\x01 \x01(\rR\x04size\x12\x15\n" +
-	"\x05slots\x18\x91\x01 \x01(\rR\x05slots\"\xbf\x02\n" +
+	"\x05slots\x18\x91\x01 \x01(\rR\x05slots\x12&\n" +
+	"\x06shrink\x18\xf4\x03 \x01(\v2\r.kedge.ShrinkR\x06shrink\"\xcc\x02\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -832,10 +905,15 @@ const file_operator_proto_rawDesc = "" +
 	"\tHAND_OVER\x10)\x12\t\n" +
 	"\x05FORGO\x10*\x12\r\n" +
 	"\tGIVE_BACK\x10+\x12\f\n" +
-	"\aABANDON\x10\xd2\x01\x12\r\n" +
+	"\aABANDON\x10\xd2\x01\x12\v\n" +
+	"\x06SHRINK\x10\xf4\x03\x12\r\n" +
 	"\bRELAUNCH\x10\xac\x02\x12\f\n" +
 	"\aREQUEUE\x10\xc8\x01\"\x04\b\x16\x10\x16B\a\n" +
-	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"R\n" +
+	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"H\n" +
+	"\x06Shrink\x12\x16\n" +
+	"\x06wanted\x18\x01 \x01(\rR\x06wanted\x12\x12\n" +
+	"\x04most\x18\x02 \x01(\rR\x04most\x12\x12\n" +
+	"\x04stay\x18\x03 \x03(\tR\x04stay\"R\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x12\n" +
@@ -890,37 +968,39 @@ func file_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_operator_proto_goTypes = []any{
 	(Command_Verb)(0),      // 0: kedge.Command.Verb
 	(*Command)(nil),        // 1: kedge.Command
-	(*Stage)(nil),          // 2: kedge.Stage
-	(*Launcher)(nil),       // 3: kedge.Launcher
-	(*Answer)(nil),         // 4: kedge.Answer
-	(*Finding)(nil),        // 5: kedge.Finding
-	(*RestorePlan)(nil),    // 6: kedge.RestorePlan
-	(*Span)(nil),           // 7: kedge.Span
-	(*Blame)(nil),          // 8: kedge.Blame
-	(*Status)(nil),         // 9: kedge.Status
-	(*CheckpointInfo)(nil), // 10: kedge.CheckpointInfo
-	(*TierBytes)(nil),      // 11: kedge.TierBytes
+	(*Shrink)(nil),         // 2: kedge.Shrink
+	(*Stage)(nil),          // 3: kedge.Stage
+	(*Launcher)(nil),       // 4: kedge.Launcher
+	(*Answer)(nil),         // 5: kedge.Answer
+	(*Finding)(nil),        // 6: kedge.Finding
+	(*RestorePlan)(nil),    // 7: kedge.RestorePlan
+	(*Span)(nil),           // 8: kedge.Span
+	(*Blame)(nil),          // 9: kedge.Blame
+	(*Status)(nil),         // 10: kedge.Status
+	(*CheckpointInfo)(nil), // 11: kedge.CheckpointInfo
+	(*TierBytes)(nil),      // 12: kedge.TierBytes
 }
 var file_operator_proto_depIdxs = []int32{
 	0,  // 0: kedge.Command.verb:type_name -> kedge.Command.Verb
-	3,  // 1: kedge.Command.launcher:type_name -> kedge.Launcher
-	2,  // 2: kedge.Command.stages:type_name -> kedge.Stage
-	7,  // 3: kedge.Stage.ranks:type_name -> kedge.Span
-	8,  // 4: kedge.Launcher.blames:type_name -> kedge.Blame
-	9,  // 5: kedge.Answer.status:type_name -> kedge.Status
-	10, // 6: kedge.Answer.checkpoints:type_name -> kedge.CheckpointInfo
-	5,  // 7: kedge.Answer.findings:type_name -> kedge.Finding
-	6,  // 8: kedge.Answer.plan:type_name -> kedge.RestorePlan
-	11, // 9: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 1: kedge.Command.launcher:type_name -> kedge.Launcher
+	3,  // 2: kedge.Command.stages:type_name -> kedge.Stage
+	2,  // 3: kedge.Command.shrink:type_name -> kedge.Shrink
+	8,  // 4: kedge.Stage.ranks:type_name -> kedge.Span
+	9,  // 5: kedge.Launcher.blames:type_name -> kedge.Blame
+	10, // 6: kedge.Answer.status:type_name -> kedge.Status
+	11, // 7: kedge.Answer.checkpoints:type_name -> kedge.CheckpointInfo
+	6,  // 8: kedge.Answer.findings:type_name -> kedge.Finding
+	7,  // 9: kedge.Answer.plan:type_name -> kedge.RestorePlan
+	12, // 10: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -940,7 +1020,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

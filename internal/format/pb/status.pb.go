@@ -82,6 +82,7 @@ type Status struct {
 	Undescribed     string                 `protobuf:"bytes,303,opt,name=undescribed,proto3" json:"undescribed,omitempty"`                                     // as in Orders
 	RelaunchUnixMs  int64                  `protobuf:"varint,301,opt,name=relaunch_unix_ms,json=relaunchUnixMs,proto3" json:"relaunch_unix_ms,omitempty"`      // when a leader of this epoch last took a RELAUNCH
 	StartBarred     string                 `protobuf:"bytes,202,opt,name=start_barred,json=startBarred,proto3" json:"start_barred,omitempty"`                  // why the next agents would refuse to start; added by the command that asked
+	Keepers         *KeepersStatus         `protobuf:"bytes,500,opt,name=keepers,proto3" json:"keepers,omitempty"`                                             // set while the job is on keepers, or on its way to them
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -515,6 +516,90 @@ func (x *Status) GetStartBarred() string {
 	return ""
 }
 
+func (x *Status) GetKeepers() *KeepersStatus {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
+// KeepersStatus is how far keepers have gathered what the store lacks.
+type KeepersStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // of all the copies that they are to have
+	BytesDone     int64                  `protobuf:"varint,3,opt,name=bytes_done,json=bytesDone,proto3" json:"bytes_done,omitempty"`
+	NoRoom        bool                   `protobuf:"varint,4,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // they are too few or too small for some of it
+	Released      bool                   `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"`           // the allocation has shrunk, and the store log lists no other node
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepersStatus) Reset() {
+	*x = KeepersStatus{}
+	mi := &file_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepersStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepersStatus) ProtoMessage() {}
+
+func (x *KeepersStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepersStatus.ProtoReflect.Descriptor instead.
+func (*KeepersStatus) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeepersStatus) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *KeepersStatus) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *KeepersStatus) GetBytesDone() int64 {
+	if x != nil {
+		return x.BytesDone
+	}
+	return 0
+}
+
+func (x *KeepersStatus) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
+	}
+	return false
+}
+
+func (x *KeepersStatus) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
 // Successor is an allocation whose agents wait to take the job over.
 type Successor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -527,7 +612,7 @@ type Successor struct {
 
 func (x *Successor) Reset() {
 	*x = Successor{}
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +624,7 @@ func (x *Successor) String() string {
 func (*Successor) ProtoMessage() {}
 
 func (x *Successor) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +637,7 @@ func (x *Successor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Successor.ProtoReflect.Descriptor instead.
 func (*Successor) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{1}
+	return file_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Successor) GetAllocation() string {
@@ -592,7 +677,7 @@ type HandoverStatus struct {
 
 func (x *HandoverStatus) Reset() {
 	*x = HandoverStatus{}
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +689,7 @@ func (x *HandoverStatus) String() string {
 func (*HandoverStatus) ProtoMessage() {}
 
 func (x *HandoverStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +702,7 @@ func (x *HandoverStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverStatus.ProtoReflect.Descriptor instead.
 func (*HandoverStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{2}
+	return file_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HandoverStatus) GetDonors() []string {
@@ -693,7 +778,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +790,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +803,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{3}
+	return file_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Notice) GetState() string {
@@ -837,7 +922,7 @@ type Rhythm struct {
 
 func (x *Rhythm) Reset() {
 	*x = Rhythm{}
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +934,7 @@ func (x *Rhythm) String() string {
 func (*Rhythm) ProtoMessage() {}
 
 func (x *Rhythm) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +947,7 @@ func (x *Rhythm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rhythm.ProtoReflect.Descriptor instead.
 func (*Rhythm) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{4}
+	return file_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Rhythm) GetCommand() uint64 {
@@ -891,7 +976,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +988,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1001,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{5}
+	return file_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Left) GetId() uint64 {
@@ -954,7 +1039,7 @@ type Survival struct {
 
 func (x *Survival) Reset() {
 	*x = Survival{}
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1051,7 @@ func (x *Survival) String() string {
 func (*Survival) ProtoMessage() {}
 
 func (x *Survival) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1064,7 @@ func (x *Survival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survival.ProtoReflect.Descriptor instead.
 func (*Survival) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{6}
+	return file_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Survival) GetId() uint64 {
@@ -1050,7 +1135,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1147,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1160,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{7}
+	return file_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetHello() *Hello {
@@ -1279,7 +1364,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1376,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1389,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{8}
+	return file_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RunStatus) GetId() string {
@@ -1447,7 +1532,7 @@ type Newer struct {
 
 func (x *Newer) Reset() {
 	*x = Newer{}
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1544,7 @@ func (x *Newer) String() string {
 func (*Newer) ProtoMessage() {}
 
 func (x *Newer) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1557,7 @@ func (x *Newer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Newer.ProtoReflect.Descriptor instead.
 func (*Newer) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{9}
+	return file_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Newer) GetId() uint64 {
@@ -1528,7 +1613,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1625,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1638,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{10}
+	return file_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainStatus) GetId() uint64 {
@@ -1643,7 +1728,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1740,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1753,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{11}
+	return file_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Totals) GetSinceUnixMs() int64 {
@@ -1732,7 +1817,7 @@ type Event struct {
 	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	UnixMs int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// One of epoch, run, saved, skipped, drain, durable, lost, found, restore, restore-failed, fall-back, overtaken,
-	// node-down, node-up, sick, well, store-down, store-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, relaunch, requeue, blow-up, keep.
+	// node-down, node-up, sick, well, store-down, store-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, relaunch, requeue, shrink, blow-up, keep.
 	Kind          string     `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Id            uint64     `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
 	Step          int64      `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`
@@ -1752,7 +1837,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1849,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1862,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{12}
+	return file_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Event) GetSerial() uint64 {
@@ -1890,7 +1975,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xd0\x10\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\x81\x11\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1967,9 +2052,17 @@ const file_status_proto_rawDesc = "" +
 	"bound_size\x18\xae\x02 \x01(\rR\tboundSize\x12!\n" +
 	"\vundescribed\x18\xaf\x02 \x01(\tR\vundescribed\x12)\n" +
 	"\x10relaunch_unix_ms\x18\xad\x02 \x01(\x03R\x0erelaunchUnixMs\x12\"\n" +
-	"\fstart_barred\x18\xca\x01 \x01(\tR\vstartBarredB\x0e\n" +
+	"\fstart_barred\x18\xca\x01 \x01(\tR\vstartBarred\x12/\n" +
+	"\akeepers\x18\xf4\x03 \x01(\v2\x14.kedge.KeepersStatusR\akeepersB\x0e\n" +
 	"\f_memory_modeB\x13\n" +
-	"\x11_store_free_bytesJ\x04\bP\x10Q\"e\n" +
+	"\x11_store_free_bytesJ\x04\bP\x10Q\"\x8f\x01\n" +
+	"\rKeepersStatus\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1d\n" +
+	"\n" +
+	"bytes_done\x18\x03 \x01(\x03R\tbytesDone\x12\x17\n" +
+	"\ano_room\x18\x04 \x01(\bR\x06noRoom\x12\x1a\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\"e\n" +
 	"\tSuccessor\x12\x1e\n" +
 	"\n" +
 	"allocation\x18\x01 \x01(\tR\n" +
@@ -2136,77 +2229,79 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_status_proto_goTypes = []any{
 	(*Status)(nil),         // 0: kedge.Status
-	(*Successor)(nil),      // 1: kedge.Successor
-	(*HandoverStatus)(nil), // 2: kedge.HandoverStatus
-	(*Notice)(nil),         // 3: kedge.Notice
-	(*Rhythm)(nil),         // 4: kedge.Rhythm
-	(*Left)(nil),           // 5: kedge.Left
-	(*Survival)(nil),       // 6: kedge.Survival
-	(*NodeStatus)(nil),     // 7: kedge.NodeStatus
-	(*RunStatus)(nil),      // 8: kedge.RunStatus
-	(*Newer)(nil),          // 9: kedge.Newer
-	(*DrainStatus)(nil),    // 10: kedge.DrainStatus
-	(*Totals)(nil),         // 11: kedge.Totals
-	(*Event)(nil),          // 12: kedge.Event
-	nil,                    // 13: kedge.Totals.SkipsEntry
-	(*CheckpointInfo)(nil), // 14: kedge.CheckpointInfo
-	(*Settings)(nil),       // 15: kedge.Settings
-	(*MissedPin)(nil),      // 16: kedge.MissedPin
-	(*LastCall)(nil),       // 17: kedge.LastCall
-	(*Timesheet)(nil),      // 18: kedge.Timesheet
-	(*Blame)(nil),          // 19: kedge.Blame
-	(*Hello)(nil),          // 20: kedge.Hello
-	(*Outcome)(nil),        // 21: kedge.Outcome
-	(*Usage)(nil),          // 22: kedge.Usage
-	(*Span)(nil),           // 23: kedge.Span
-	(*ModeCount)(nil),      // 24: kedge.ModeCount
-	(*Misfit)(nil),         // 25: kedge.Misfit
-	(*Signals)(nil),        // 26: kedge.Signals
-	(*Endings)(nil),        // 27: kedge.Endings
-	(*Exam)(nil),           // 28: kedge.Exam
-	(*TierBytes)(nil),      // 29: kedge.TierBytes
+	(*KeepersStatus)(nil),  // 1: kedge.KeepersStatus
+	(*Successor)(nil),      // 2: kedge.Successor
+	(*HandoverStatus)(nil), // 3: kedge.HandoverStatus
+	(*Notice)(nil),         // 4: kedge.Notice
+	(*Rhythm)(nil),         // 5: kedge.Rhythm
+	(*Left)(nil),           // 6: kedge.Left
+	(*Survival)(nil),       // 7: kedge.Survival
+	(*NodeStatus)(nil),     // 8: kedge.NodeStatus
+	(*RunStatus)(nil),      // 9: kedge.RunStatus
+	(*Newer)(nil),          // 10: kedge.Newer
+	(*DrainStatus)(nil),    // 11: kedge.DrainStatus
+	(*Totals)(nil),         // 12: kedge.Totals
+	(*Event)(nil),          // 13: kedge.Event
+	nil,                    // 14: kedge.Totals.SkipsEntry
+	(*CheckpointInfo)(nil), // 15: kedge.CheckpointInfo
+	(*Settings)(nil),       // 16: kedge.Settings
+	(*MissedPin)(nil),      // 17: kedge.MissedPin
+	(*LastCall)(nil),       // 18: kedge.LastCall
+	(*Timesheet)(nil),      // 19: kedge.Timesheet
+	(*Blame)(nil),          // 20: kedge.Blame
+	(*Hello)(nil),          // 21: kedge.Hello
+	(*Outcome)(nil),        // 22: kedge.Outcome
+	(*Usage)(nil),          // 23: kedge.Usage
+	(*Span)(nil),           // 24: kedge.Span
+	(*ModeCount)(nil),      // 25: kedge.ModeCount
+	(*Misfit)(nil),         // 26: kedge.Misfit
+	(*Signals)(nil),        // 27: kedge.Signals
+	(*Endings)(nil),        // 28: kedge.Endings
+	(*Exam)(nil),           // 29: kedge.Exam
+	(*TierBytes)(nil),      // 30: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
-	7,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
-	14, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
-	8,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
-	10, // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
-	11, // 4: kedge.Status.totals:type_name -> kedge.Totals
-	12, // 5: kedge.Status.events:type_name -> kedge.Event
-	15, // 6: kedge.Status.settings:type_name -> kedge.Settings
-	3,  // 7: kedge.Status.notice:type_name -> kedge.Notice
-	16, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
-	17, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
-	6,  // 10: kedge.Status.survival:type_name -> kedge.Survival
-	18, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
-	1,  // 12: kedge.Status.successors:type_name -> kedge.Successor
-	2,  // 13: kedge.Status.handover:type_name -> kedge.HandoverStatus
-	19, // 14: kedge.Status.blames:type_name -> kedge.Blame
-	20, // 15: kedge.Successor.nodes:type_name -> kedge.Hello
-	5,  // 16: kedge.Notice.left:type_name -> kedge.Left
-	19, // 17: kedge.Notice.blames:type_name -> kedge.Blame
-	4,  // 18: kedge.Notice.rhythm:type_name -> kedge.Rhythm
-	21, // 19: kedge.Notice.reached:type_name -> kedge.Outcome
-	20, // 20: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	22, // 21: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	23, // 22: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	24, // 23: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	25, // 24: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	17, // 25: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	26, // 26: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	27, // 27: kedge.NodeStatus.endings:type_name -> kedge.Endings
-	28, // 28: kedge.NodeStatus.exam:type_name -> kedge.Exam
-	9,  // 29: kedge.RunStatus.newer:type_name -> kedge.Newer
-	13, // 30: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	29, // 31: kedge.Event.tiers:type_name -> kedge.TierBytes
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	8,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
+	15, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
+	9,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
+	11, // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
+	12, // 4: kedge.Status.totals:type_name -> kedge.Totals
+	13, // 5: kedge.Status.events:type_name -> kedge.Event
+	16, // 6: kedge.Status.settings:type_name -> kedge.Settings
+	4,  // 7: kedge.Status.notice:type_name -> kedge.Notice
+	17, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
+	18, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
+	7,  // 10: kedge.Status.survival:type_name -> kedge.Survival
+	19, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
+	2,  // 12: kedge.Status.successors:type_name -> kedge.Successor
+	3,  // 13: kedge.Status.handover:type_name -> kedge.HandoverStatus
+	20, // 14: kedge.Status.blames:type_name -> kedge.Blame
+	1,  // 15: kedge.Status.keepers:type_name -> kedge.KeepersStatus
+	21, // 16: kedge.Successor.nodes:type_name -> kedge.Hello
+	6,  // 17: kedge.Notice.left:type_name -> kedge.Left
+	20, // 18: kedge.Notice.blames:type_name -> kedge.Blame
+	5,  // 19: kedge.Notice.rhythm:type_name -> kedge.Rhythm
+	22, // 20: kedge.Notice.reached:type_name -> kedge.Outcome
+	21, // 21: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	23, // 22: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	24, // 23: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	25, // 24: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	26, // 25: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	18, // 26: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	27, // 27: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	28, // 28: kedge.NodeStatus.endings:type_name -> kedge.Endings
+	29, // 29: kedge.NodeStatus.exam:type_name -> kedge.Exam
+	10, // 30: kedge.RunStatus.newer:type_name -> kedge.Newer
+	14, // 31: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	30, // 32: kedge.Event.tiers:type_name -> kedge.TierBytes
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -2227,7 +2322,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

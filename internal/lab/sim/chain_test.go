@@ -47,6 +47,7 @@ type allocation struct {
 type chain struct {
 	w           *world
 	calm, quiet bool // there are no faults at all, or no more
+	cold        bool // each allocation starts from the store
 	allocations []*allocation
 	made        int
 	strikeAt    time.Time // zero if no fault is due

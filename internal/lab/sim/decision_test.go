@@ -73,6 +73,9 @@ func checkDecision(w *world, l *leader, entry *pb.Entry) {
 			f.passed = f.passed || f.id < id
 		}
 	}
+	if chosen := entry.GetKeepers(); chosen != nil {
+		w.ending.checkKeepers(l, chosen)
+	}
 	if entry.GetReleaseDonors() {
 		checkRelease(w, l)
 	}

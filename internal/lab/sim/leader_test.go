@@ -244,7 +244,9 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 			l.inbox = append(l.inbox, func() { w.noteDonated(l, job); l.c.Finish(job, err, w.now) })
 		}))
 	}
-	if w.chain != nil {
+	if w.ending != nil {
+		w.ending.hearAnswers(out.Answers)
+	} else if w.chain != nil {
 		w.chain.hearAnswers(out.Answers)
 	}
 	if answer := out.Answers[w.request.id]; answer != nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,8 @@ type node struct {
 	backup       *disk
 	allocation   *allocation // in a chain
 	diskless     bool
-	slow, deaf   bool // its disk takes no copies, or no notices
+	keeperRoom   int64 // 0 unless it may become one
+	slow, deaf   bool  // its disk takes no copies, or no notices
 	up, frozen   bool
 	side         int
 	cutFromStore bool
@@ -92,7 +94,7 @@ func (w *world) start(n *node) {
 	n.up = true
 	n.process = process{hello: hello, watcher: &epoch.Watcher{Hello: hello, Rand: w.rand, SpareBundles: w.spareBundles}, down: &pb.Down{}, tasks: map[uint64]*pb.TaskReport{}}
 	if a := n.allocation; a != nil {
-		hello.Allocation, hello.Settings, n.watcher.TakeOver, n.watcher.Dead = a.name, a.settings, true, w.dead(n)
+		hello.Allocation, hello.Settings, n.watcher.TakeOver, n.watcher.Dead = a.name, a.settings, !w.chain.cold, w.dead(n)
 	}
 }
 
@@ -134,7 +136,10 @@ func (w *world) stepNode(n *node) {
 	} else {
 		w.listen(n)
 	}
-	if n.released {
+	if n.released && w.ending != nil {
+		w.ending.checkLeaver(n)
+		return
+	} else if n.released {
 		w.leave(n)
 		return
 	}
@@ -275,7 +280,10 @@ func (w *world) report(n *node) *pb.Up {
 		report.Runs = append(report.Runs, r)
 	}
 	report.LastCall = n.lastCall
-	n.reportMemory(report)
+	if n.reportMemory(report); n.keeperRoom != 0 {
+		report.Usage = cmp.Or(report.Usage, &pb.Usage{})
+		report.Usage.KeeperRoom = n.keeperRoom
+	}
 	return &pb.Up{Report: report, Records: slices.Sorted(maps.Keys(n.records)), Fence: n.fence, Confirm: n.confirm, Notices: n.notices}
 }
 
@@ -361,7 +369,9 @@ func (w *world) runTask(n *node, t *pb.Task) *pb.TaskReport {
 		case t.Kind == pb.Task_FETCH:
 			old := n.copies[c.bundle.Id]
 			c.synced, c.heir, c.thinned = !n.diskless, old.heir, old.thinned
-			n.copies[c.bundle.Id] = *c
+			if n.copies[c.bundle.Id] = *c; w.ending != nil {
+				w.ending.checkFetch(n, c.bundle.Id)
+			}
 		case !w.reachesStore(n) || w.flaky() || w.readOnly && t.Kind == pb.Task_DRAIN:
 			report.Error = errStore.Error()
 		case t.Kind == pb.Task_DRAIN:

@@ -132,8 +132,8 @@ plant rest-beside-a-pin control/coordinator/storework/rest.go 's/ || w.storeIsNe
 plant rest-without-limit control/coordinator/storework/rest.go 's/w.lastDrain, w.durableWithin())/w.lastDrain, time.Hour)/'
 
 simulation=TestHandOvers
-plant donors-count control/coordinator/copies/copies.go 's/if !c.cat.HasDonors() {/if true {/'
-plant donors-take-copies control/coordinator/fleet/fleet.go 's/n.Live() && !n.Donor()/n.Live()/'
+plant donors-count control/coordinator/copies/copies.go 's/if !c.cat.HasDonors() && .*{/if true {/'
+plant donors-take-copies control/coordinator/fleet/fleet.go 's/n.Live() && n.CopiesCount()/n.Live()/'
 plant successors-are-members control/coordinator/handover/lobby.go 's/case allocation == h.cat.Stored.Allocation,/& first.Successor,/'
 plant released-unrecorded control/coordinator/handover/donors.go 's/if h.atStake(k) && h.unsettled/if false \&\& h.unsettled/'
 plant released-before-resuming control/coordinator/handover/donors.go 's/if h.mayGoBack() || /if /'
@@ -145,6 +145,13 @@ plant nodes-confirm-beside-donors control/catalog/handover.go 's/ && stored.Hand
 plant halt-after-last-look control/coordinator/commands/halt.go 's/if d.requeuer != "" {/if false {/' TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes
 plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//' TestASuccessorClaimsOnlyOnceTheOldVotersAreDead
 plant guest-claims-without-roster control/epoch/epoch.go 's/moved || w.entry == w.outline/moved/' TestAGuestClaimsOnlyAfterItsOwnReadOfTheRoster
+
+simulation=TestShrinking
+plant leavers-count control/coordinator/copies/copies.go 's/ && len(c.fleet.Keepers.Leavers()) == 0//'
+plant shrunk-with-voters-outside control/coordinator/keepers/shrink.go 's/ || !ke.fleet.Named(v.Name).Keeper()//'
+plant shrunk-ahead-of-log control/coordinator/keepers/shrink.go 's/ && ke.cat.Flushed(ke.cat.Keepers.Released)//'
+plant pins-left-behind control/coordinator/keepers/keepers.go 's/ || ke.collector.BoundForStore(id)//'
+plant keepers-in-one-row control/coordinator/roles/zones.go 's/zones = ro.cat.Keepers.Zones/_ = zones/'
 
 packages=(./internal/lab/sim)
 plant cachers-untold control/coordinator/copies/copies.go 's/range c.Caches.Of(b) {/range c.Caches.Of(b)[:0] {/' TestAThirdOfTheNodesAreLostAndOnlyTheirShareIsReadFromTheStore

@@ -57,8 +57,9 @@ type world struct {
 	ambushed, noLaunch    bool
 	swapped               bool // an allocation has left nodes behind
 
-	chain     *chain // nil unless the job is handed over
-	drainOdds int    // how many times longer than other tasks a drain takes
+	chain     *chain  // nil unless the job is handed over
+	ending    *ending // nil unless its allocations shrink
+	drainOdds int     // how many times longer than other tasks a drain takes
 
 	nodes      []*node
 	groups     []*group

@@ -29,7 +29,7 @@ type Config struct {
 	Allocation                   string
 	Memory, Disk, DrainRate      int64
 	Diskless, IgnoreNaNs         bool
-	TakeOver                     bool
+	TakeOver, Keeper             bool
 	KeepRule                     retention.Rule
 	Wire                         transfer.Wire
 	Keep, Copies                 int
@@ -110,7 +110,7 @@ func (c *Config) complete() error {
 
 func (c *Config) hello(control, data string) *pb.Hello {
 	return &pb.Hello{
-		Name: c.Name, Domain: c.Domain, Within: c.within, Host: c.Host, Socket: c.Socket, Diskless: c.Diskless, Allocation: c.Allocation, Tethered: c.Tethered,
+		Name: c.Name, Domain: c.Domain, Within: c.within, Host: c.Host, Socket: c.Socket, Diskless: c.Diskless, Allocation: c.Allocation, Tethered: c.Tethered, Keeper: c.Keeper,
 		ControlAddress: control, DataAddress: data, PlainWire: c.Wire == transfer.Plain,
 		Settings: &pb.Settings{
 			Keep: uint32(c.Keep), KeepDurable: uint32(c.KeepRule.Last), KeepRule: c.KeepRule.String(), Copies: uint32(c.Copies),

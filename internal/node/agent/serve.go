@@ -73,6 +73,7 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 		return err
 	}
 	a.StoreStamp.Store(known.Stamp())
+	hello.Room = a.held.KeeperRoom()
 	credentials := known.credentials
 	peers := transfer.NewClient(credentials, a.Log)
 	peers.Wire, peers.Need = c.Wire, a.held.Pool.Need

@@ -56,6 +56,15 @@ func (set *Set) diskFull(need int64) error {
 	return fmt.Errorf("%w, beside %s of other jobs' copies in %s", err, units.Size(others), set.Caps.Dir)
 }
 
+// KeeperRoom returns the bytes of copies that the node could hold in all, if no ranks were to return.
+func (set *Set) KeeperRoom() int64 {
+	if set.Disk == nil {
+		return tier.LeftoverOf(set.Pool).Room()
+	}
+	_, limit := set.Disk.Usage()
+	return limit
+}
+
 // refusalRest spaces the refusals that count. Each wakes the calls that wait for room, which are then refused again.
 const refusalRest = 100 * time.Millisecond
 

@@ -151,7 +151,7 @@ func (set *Set) Report(report *pb.Report) {
 	report.Usage.OwnRefusals = set.ownRefusals.count.Load()
 	report.Usage.Refusals = set.refusals.count.Load() + report.Usage.OwnRefusals
 	report.Usage.MemoryUsed, report.Usage.MemoryCap = set.Pool.Usage()
-	report.Usage.MemoryRoom = set.Pool.Room()
+	report.Usage.MemoryRoom, report.Usage.KeeperRoom = set.Pool.Room(), set.KeeperRoom()
 	if set.Disk != nil {
 		report.Usage.DiskUsed, report.Usage.DiskCap = set.Disk.Usage()
 		if err := set.Disk.Trouble(); err != nil {
@@ -192,6 +192,7 @@ func (set *Set) Obey() {
 		}
 	}
 	set.Pool.ExpectRestore(set.Orders.LargestBundle)
+	tier.LeftoverOf(set.Pool).Forgo(set.Orders.Keeper)
 	set.dropStored()
 	set.inherit()
 	set.markThinned(set.Orders.Thinned, true)

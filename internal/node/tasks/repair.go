@@ -2,8 +2,10 @@ package tasks
 
 import (
 	"context"
+	"runtime"
 	"time"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/restore"
@@ -44,7 +46,9 @@ func (t *task) fetch(ctx context.Context) (err error) {
 		defer stop()
 		go t.yieldWhileStalled(watching)
 	}
-	r.Workers = t.set.Sched.Width(x.Bytes())
+	if r.Workers = t.set.Sched.Width(x.Bytes()); t.keeper { // its fetches share all of its cores
+		r.Workers = max(r.Workers, min(runtime.GOMAXPROCS(0)/sizing.KeeperFetches, t.set.Sched.Need(x.Bytes()).Workers()))
+	}
 	err = r.Read(ctx, &restore.Order{Refs: x.Refs(), Sealed: func(ref bundle.Ref, chunk bundle.Sealed) error {
 		return in.CopyPacked(ctx, x, ref, chunk)
 	}})

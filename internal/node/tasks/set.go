@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
@@ -17,21 +18,28 @@ const (
 	runningTasks  = 2 // other than drains
 )
 
+// lanes bound the tasks that run at once.
+type lanes struct{ draining, working *semaphore.Weighted }
+
+func newLanes(drains, others int64) lanes {
+	return lanes{semaphore.NewWeighted(drains), semaphore.NewWeighted(others)}
+}
+
 // Set is a node's tasks. Its methods are called with the board's lock held.
 type Set struct {
 	*board.Board
-	held              *holdings.Set
-	sources           *restore.Sources
-	draining, working *semaphore.Weighted
-	storeWritten      atomic.Int64
-	all               map[uint64]*task
+	held            *holdings.Set
+	sources         *restore.Sources
+	usual, asKeeper lanes
+	storeWritten    atomic.Int64
+	all             map[uint64]*task
 }
 
 // New returns an empty set.
 func New(held *holdings.Set, sources *restore.Sources) *Set {
 	return &Set{
 		Board: held.Board, held: held, sources: sources, all: map[uint64]*task{},
-		draining: semaphore.NewWeighted(runningDrains), working: semaphore.NewWeighted(runningTasks),
+		usual: newLanes(runningDrains, runningTasks), asKeeper: newLanes(sizing.KeeperDrains, sizing.KeeperFetches),
 	}
 }
 

@@ -29,6 +29,7 @@ type task struct {
 	drained atomic.Int64 // of the bundle's bytes
 	stored  atomic.Int64
 	slowed  atomic.Int64 // the ranks, by a drain; a duration
+	keeper  bool         // the node was one when the task began
 	done    bool
 	err     error
 }
@@ -46,7 +47,7 @@ func (set *Set) Obey() {
 		t := set.all[o.Id]
 		fresh := t == nil
 		if fresh {
-			t = &task{set: set}
+			t = &task{set: set, keeper: set.Orders.Keeper}
 			set.all[o.Id] = t
 		}
 		t.order = o
@@ -86,7 +87,11 @@ func (t *task) start() {
 }
 
 func (t *task) perform(ctx context.Context, order *pb.Task) error {
-	slots := t.set.working
+	lanes := t.set.usual
+	if t.keeper {
+		lanes = t.set.asKeeper
+	}
+	slots := lanes.working
 	var work func(context.Context) error
 	switch order.Kind {
 	case pb.Task_STAGE:
@@ -95,7 +100,7 @@ func (t *task) perform(ctx context.Context, order *pb.Task) error {
 		}
 		return t.reader.ReadAhead(ctx, order.Ranks)
 	case pb.Task_DRAIN:
-		slots = t.set.draining
+		slots = lanes.draining
 		work = func(ctx context.Context) error { return t.drain(ctx, order.StoreKey) }
 	case pb.Task_FETCH:
 		work = t.fetch

@@ -49,6 +49,7 @@ type budget struct {
 	system   Memory
 	reach    int64 // the size at which the pool would leave the system nothing
 	leftover int64 // the most that it may have, for the ranks to get back what they have had
+	forgone  bool  // they will not return, so that does not hold
 	measured time.Time
 	short    bool // a Take has failed with a Shortage since Watch last looked
 	ranks    int  // the most that have had claims; they allocate before they claim again

@@ -32,4 +32,32 @@ func (p *Pool) AllCalled() {
 }
 
 // lasting is the ceiling for memory that may be taken while the ranks are away.
-func (p *Pool) lasting() int64 { return min(p.ceiling(), p.budget.leftover) }
+func (p *Pool) lasting() int64 {
+	if p.budget.forgone {
+		return p.ceiling()
+	}
+	return min(p.ceiling(), p.budget.leftover)
+}
+
+// Leftover is the memory that ranks which have ended have left.
+type Leftover struct{ pool *Pool }
+
+// LeftoverOf returns that view of a pool.
+func LeftoverOf(p *Pool) Leftover { return Leftover{p} }
+
+// Forgo says whether copies may have it, since the ranks will not return.
+func (l Leftover) Forgo(forgone bool) {
+	l.pool.mu.Lock()
+	defer l.pool.mu.Unlock()
+	l.pool.budget.forgone = forgone
+}
+
+// Room returns the bytes that copies could then have in all.
+func (l Leftover) Room() int64 {
+	l.pool.mu.Lock()
+	defer l.pool.mu.Unlock()
+	if len(l.pool.claims) == 0 { // the last reading may be from before the ranks ended
+		l.pool.measure()
+	}
+	return l.pool.ceiling()
+}

@@ -88,6 +88,11 @@ func (co *Collector) Explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
 // Waiting implements attempts.Room.
 func (co *Collector) Waiting() int { return co.kept.Waiting }
 
+// BoundForStore reports whether a checkpoint must become durable even if a newer one does.
+func (co *Collector) BoundForStore(id uint64) bool {
+	return co.Pinned(id) || co.kept.Owes(id) || co.kept.Names(id)
+}
+
 // Irreplaceable reports whether the next save is no substitute for k: the rule wants it, or it has outlived one save and will outlive the next.
 func (co *Collector) Irreplaceable(k *pb.Checkpoint) bool {
 	id := k.Record.Id

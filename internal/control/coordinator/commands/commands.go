@@ -14,6 +14,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/handover"
 	"halyard.example/kedge/internal/control/coordinator/inspect"
+	"halyard.example/kedge/internal/control/coordinator/keepers"
 	"halyard.example/kedge/internal/control/coordinator/restores"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/status"
@@ -52,6 +53,7 @@ type Desk struct {
 	attempts  *attempts.Attempts
 	restores  *restores.Restores
 	collector *collect.Collector
+	keepers   *keepers.Keepers
 	handover  *handover.Handover
 	reporter  *status.Reporter
 
@@ -68,11 +70,11 @@ type Desk struct {
 // New returns the Desk of a new leader.
 func New(
 	tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirmer, ru *runs.Runs, ts *tasks.Tasks,
-	in *inspect.Inspector, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector, ha *handover.Handover, rp *status.Reporter,
+	in *inspect.Inspector, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector, ke *keepers.Keepers, ha *handover.Handover, rp *status.Reporter,
 ) *Desk {
 	d := &Desk{
 		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi, runs: ru, tasks: ts,
-		inspector: in, work: wk, attempts: at, restores: rs, collector: co, handover: ha, reporter: rp,
+		inspector: in, work: wk, attempts: at, restores: rs, collector: co, keepers: ke, handover: ha, reporter: rp,
 	}
 	for _, e := range d.cat.Events {
 		d.heedHalt(e)
@@ -159,6 +161,7 @@ func (d *Desk) fullStatus(brief bool) *pb.Status {
 	}
 	s.UnsupervisedMs = min(d.term.Since(d.supervised), d.term.Since(d.term.Started())).Milliseconds()
 	d.handover.Describe(s, d.supervised)
+	s.Keepers = d.keepers.Status()
 	for _, r := range d.requests {
 		s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+r.bytes, s.VerifyBytesDone+r.bytesDone
 		if v := r.verification; v != nil {
@@ -268,6 +271,8 @@ func (d *Desk) start(r *request) (poll, error) {
 		return answer(&pb.Answer{}), nil
 	case pb.Command_STAGE:
 		return answer(&pb.Answer{}), d.restores.ReadAhead(command)
+	case pb.Command_SHRINK:
+		return d.shrink(command.Shrink), nil
 	case pb.Command_HAND_OVER:
 		step := d.handover.Cede(command)
 		return func() *pb.Answer {

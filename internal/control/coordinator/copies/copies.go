@@ -130,9 +130,9 @@ func (c *Copies) Holders(b *pb.Bundle) []Held {
 	return all
 }
 
-// OwnHolders is Holders without the donors, whose copies are about to go.
+// OwnHolders is Holders without the donors and the leavers, whose copies are about to go.
 func (c *Copies) OwnHolders(b *pb.Bundle) []Held {
-	if !c.cat.HasDonors() {
+	if !c.cat.HasDonors() && len(c.fleet.Keepers.Leavers()) == 0 {
 		return c.Holders(b)
 	}
 	return slices.DeleteFunc(slices.Clone(c.Holders(b)), func(h Held) bool { return !h.Node.CopiesCount() })

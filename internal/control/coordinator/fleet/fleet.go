@@ -15,7 +15,8 @@ import (
 
 // Fleet is the nodes, and what follows from which of them are up.
 type Fleet struct {
-	Layout Layout
+	Layout  Layout
+	Keepers Keepers
 
 	cat  catalog.Catalog
 	term *term.Term
@@ -48,6 +49,7 @@ type Fleet struct {
 func New(tm *term.Term) *Fleet {
 	f := &Fleet{cat: tm.Catalog(), term: tm}
 	f.nodes, f.sessions, f.recordHolders = map[string]*Node{}, map[uint64]*Node{}, map[uint64][]*Node{}
+	f.Keepers.fleet = f
 	f.record = fitness.Recall(f.cat.Ailments, tm.Now())
 	f.countLive() // sets what to keep, even if the roster is empty
 	for _, m := range f.cat.Members {
@@ -55,13 +57,14 @@ func New(tm *term.Term) *Fleet {
 		n.hello.Domain, n.earlier = m.Domain, m.Earlier
 	}
 	f.takeAbsences()
+	f.Keepers.recast()
 	return f
 }
 
 // All returns the members, by name.
 func (f *Fleet) All() []*Node { return f.all }
 
-// Live returns those of this allocation that had a session as the step began.
+// Live returns those of this allocation that had a session as the step began, and are not leaving.
 func (f *Fleet) Live() []*Node { return f.live }
 
 // Departed returns the nodes that have been down for so long that they are no longer members.
@@ -133,13 +136,14 @@ func (f *Fleet) countLive() {
 		if n.Live() {
 			f.heard = append(f.heard, n)
 		}
-		if n.Live() && !n.Donor() {
+		if n.Live() && n.CopiesCount() {
 			f.live = append(f.live, n)
 		}
 		f.keep = max(f.keep, int(n.hello.Settings.GetKeep()))
 	}
 	f.Layout, f.moved, f.attendance = layoutOf(f.live), false, attendance{}
 	f.anyDisk = slices.ContainsFunc(f.live, func(n *Node) bool { return !n.hello.Diskless })
+	f.Keepers.count()
 	f.mergeRules()
 }
 

@@ -26,6 +26,7 @@ func (f *Fleet) node(name string) *Node {
 // after it connected is committed, so it never obeys a leader that was already deposed.
 // It reports whether a node came or went.
 func (f *Fleet) Step() (moved bool) {
+	f.Keepers.recast()
 	if moved = f.moved; moved {
 		f.learnMembers()
 		slices.SortFunc(f.all, func(a, b *Node) int { return strings.Compare(a.Name(), b.Name()) })

@@ -16,12 +16,18 @@ const (
 	Compute
 	// Donor is a node of an allocation that has handed the job over. Its copies and records can be read, and count for nothing else.
 	Donor
+	// Keeper is a node that runs no model, and holds other nodes' bundles until the store has them.
+	Keeper
+	// Leaver is a node that its allocation is about to give back. Its copies count as a donor's do.
+	Leaver
 )
 
 var duties = [...]struct{ counts, takes, drains, votes, runs bool }{
 	Spare:   {counts: true, takes: true, drains: true, votes: true, runs: true},
 	Compute: {counts: true, takes: true, drains: true, votes: true, runs: true},
 	Donor:   {},
+	Keeper:  {counts: true, takes: true, drains: true, votes: true, runs: true},
+	Leaver:  {runs: true}, // a rank calls the shrinking off
 }
 
 // Role returns the node's role as of its last report.
@@ -47,14 +53,21 @@ func (f *Fleet) roleAtHello(hello *pb.Hello) Role {
 	if hello.Allocation != f.cat.Stored.Allocation {
 		return Donor
 	}
+	// A leader's own node is always a keeper, so the lead never has to move.
+	switch shrinks := f.Keepers.chosen != nil; {
+	case shrinks && !f.Keepers.named(hello.Name) && hello.Name != f.term.Config().Hello.Name:
+		return Leaver
+	case shrinks, hello.Keeper:
+		return Keeper
+	}
 	return Spare
 }
 
 // after returns the role that follows from a report.
 func (r Role) after(report *pb.Report) Role {
 	switch {
-	case r == Donor:
-		return Donor
+	case r != Spare && r != Compute:
+		return r
 	case slices.ContainsFunc(report.Runs, func(run *pb.RunReport) bool { return len(run.Ranks) > 0 }):
 		return Compute
 	}

@@ -90,11 +90,11 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fl
 		Copies: each.Copies, IntervalMs: each.IntervalMs, Keep: each.Keep, Job: each.Job, Size: each.Size, Undescribed: each.Undescribed, Domains: each.Domains, PastDisk: each.PastDisk, RoomComes: each.RoomComes,
 		DamageSeen: se.copies.DamageSeen(n), StoreGranted: se.tasks.IsGranted(n), StoreReads: se.tasks.StoreReads(n), Neighbors: se.roles.Neighbors(n),
 	}
-	if n.Hello().Diskless && n.StateBytes() == 0 {
+	if n.Hello().Diskless && n.StateBytes() == 0 && !n.Keeper() {
 		orders.LargestBundle, orders.StoreFails = each.LargestBundle, each.StoreFails
 	}
 	orders.Lossy, orders.Home, orders.Exam = se.roles.AnyLossy(), fleet.Receiver(n), each.Exam
-	orders.Cached = each.Cached
+	orders.Cached, orders.Keeper = each.Cached, n.Keeper()
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
 	for _, p := range se.roles.Partners(n) {
 		if p.Live() {

@@ -97,7 +97,9 @@ func (ro *Roles) drawZones() {
 		return
 	}
 	var zones map[string]string
-	if ro.fleet.Layout.Nested() {
+	if ro.cat.Shrinks() { // fewer nodes must not make the job outlive less
+		zones = ro.cat.Keepers.Zones
+	} else if ro.fleet.Layout.Nested() {
 		zones = placement.Zones(ro.describeRacks(), ro.load())
 	}
 	ro.zonesDue, ro.members = false, map[string][]*fleet.Node{}

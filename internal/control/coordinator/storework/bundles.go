@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
@@ -76,7 +77,7 @@ func (w *Work) beginBundles(k *pb.Checkpoint, running map[int][]*tasks.Task) {
 	}
 	fill(func(b *pb.Bundle) *fleet.Node {
 		for _, h := range w.copies.OwnHolders(b) {
-			if n := h.Node; w.tasks.SlotFreeFor(n, levels[0]) && n.ShouldDrain() && w.tasks.Rested(n, pb.Task_DRAIN, 1) && !w.failedLately(n) {
+			if n := h.Node; w.tasks.SlotFreeFor(n, levels[0]) && n.ShouldDrain() && w.tasks.Rested(n, pb.Task_DRAIN, mostDrains(n)/drainsPerNode) && !w.failedLately(n) {
 				return n
 			}
 		}
@@ -159,9 +160,9 @@ func (w *Work) drainer(k *pb.Checkpoint, b *pb.Bundle, rivals []*tasks.Task) *fl
 	}
 	for _, h := range w.copies.Holders(b) {
 		n := h.Node
-		if n.Domain() == crowd || arrived && !n.ShouldDrain() || !w.tasks.Rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].Node == n {
+		if n.Domain() == crowd || arrived && !n.ShouldDrain() || !w.tasks.Rested(n, pb.Task_DRAIN, mostDrains(n)) || len(rivals) > 0 && rivals[0].Node == n {
 			continue
-		} else if n.Name() == w.copies.Drainer(k, b) && !w.failedLately(n) {
+		} else if n.Name() == w.copies.Drainer(k, b) && !w.failedLately(n) && !n.Keeper() {
 			return n
 		}
 		if best == nil || cmp.Or(w.lastTrouble(n).Compare(w.lastTrouble(best)), len(w.tasks.Of(n))-len(w.tasks.Of(best))) < 0 {
@@ -169,6 +170,14 @@ func (w *Work) drainer(k *pb.Checkpoint, b *pb.Bundle, rivals []*tasks.Task) *fl
 		}
 	}
 	return best
+}
+
+// mostDrains is how many bundles n may write at once. Keepers are few, and must still fill the store.
+func mostDrains(n *fleet.Node) int {
+	if n.Keeper() {
+		return sizing.KeeperDrains
+	}
+	return drainsPerNode
 }
 
 // crowdingDomain returns the domain that has all slots but one, if any. The last goes to another, or nothing would show that its path is slow.

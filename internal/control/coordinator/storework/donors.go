@@ -3,6 +3,7 @@ package storework
 import (
 	"slices"
 
+	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -15,7 +16,7 @@ func (w *Work) keepsDonors() *pb.Checkpoint {
 		if !w.copies.IsLocal(k.Record.Id) || !w.mayFinish(k) || !w.copies.Whole(k) {
 			continue
 		}
-		if health := w.copies.HealthOf(k); w.roles.OneDomain() || health.Exposed() > len(health.Short()) && !k.SingleCopy() {
+		if health := w.copies.HealthOf(k); w.roles.OneDomain() || health.Exposed() > w.repairable(health) && !k.SingleCopy() {
 			return k
 		}
 	}
@@ -25,4 +26,12 @@ func (w *Work) keepsDonors() *pb.Checkpoint {
 // mayFinish is catalog.Drainable, except that an abandoned checkpoint goes to the store for the donors' sake only while it depends on them.
 func (w *Work) mayFinish(k *pb.Checkpoint) bool {
 	return w.cat.Drainable(k) && (!w.cat.Policy().DrainsForDonors(k) || w.copies.HealthOf(k).Exposed() > 0)
+}
+
+// repairable counts the bundles that a repair is going to bring to a second domain. Keepers may lack the room, and their store has nothing else to do.
+func (w *Work) repairable(health *copies.Health) int {
+	if w.fleet.Keepers.Only() {
+		return 0
+	}
+	return len(health.Short())
 }

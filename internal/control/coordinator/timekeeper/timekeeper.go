@@ -120,8 +120,9 @@ func (k *Clock) Step(waiting int) (urgent bool) {
 // hold counts the nodes that the job holds now. Only `kedge run` knows which of those that are down are still its own.
 func (k *Clock) hold() {
 	own := int(cmp.Or(k.launcher.GetNodes(), k.term.Settings().GetNodes()))
-	donors := len(k.fleet.Heard()) - len(k.fleet.Live())
-	if nodes := uint32(max(own, len(k.fleet.Live())) + donors + k.waiting); nodes != k.sheet.HeldNodes {
+	up := len(k.fleet.Live()) + len(k.fleet.Keepers.Leavers())
+	donors := len(k.fleet.Heard()) - up
+	if nodes := uint32(max(own, up) + donors + k.waiting); nodes != k.sheet.HeldNodes {
 		k.sheet.Hold(nodes)
 		k.news = true
 	}

@@ -1,0 +1,76 @@
+package keepers
+
+import (
+	"fmt"
+	"slices"
+
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/placement"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// If the keepers lack the room, the next try has one part in growth more of them.
+const growth = 16
+
+// choose returns the keepers: the leader, those of staying that are up, and as many more as are wanted, or as the copies need.
+// Otherwise it says why no choice will do.
+func (ke *Keepers) choose(staying []string, wanted, most uint32, zones map[string]string) (keepers *pb.Keepers, why string) {
+	needed, own := ke.needed(true), slices.Concat(ke.fleet.Live(), ke.fleet.Keepers.Leavers())
+	stays := map[string]bool{ke.term.Config().Hello.Name: true}
+	for _, name := range staying {
+		stays[name] = true
+	}
+	anyDisk := slices.ContainsFunc(own, func(n *fleet.Node) bool { return !n.Hello().Diskless })
+	s := ke.stockOf(needed, func(*fleet.Node) bool { return false })
+	var line, sound, doubted []placement.Shelf
+	for _, n := range own {
+		n.SetZone(zones[n.Domain()]) // a new leader has drawn only the keepers'
+		switch shelf := ke.shelfOf(n, s); {
+		case stays[n.Name()]:
+			line = append(line, shelf)
+		case ke.doubted(n) || anyDisk && n.Hello().Diskless:
+			doubted = append(doubted, shelf)
+		default:
+			sound = append(sound, shelf)
+		}
+	}
+	count, copies := max(len(line), int(wanted)), max(2, min(int(ke.term.Settings().Copies), racksOf(own)))
+	line = append(line, placement.Recruit(line, sound)...)
+	line = append(line, placement.Recruit(line, doubted)...)
+	for limit := min(max(count, int(most)), len(own)-1); count <= limit; count = min(count+1+count/growth, max(count+1, limit)) {
+		if names, fits := ke.suffice(line[:count], needed, copies); fits {
+			return &pb.Keepers{Names: names, Zones: zones, Wanted: wanted, Most: most}, ""
+		}
+	}
+	return nil, fmt.Sprintf("no %d of its %d nodes have the room for %d copies, in as many domains, of what the store lacks", min(int(most), len(own)-1), len(own), copies)
+}
+
+// suffice reports whether these keepers can have all that is needed, and its records in enough domains. It also returns their names.
+func (ke *Keepers) suffice(shelves []placement.Shelf, needed []*pb.Checkpoint, copies int) (names []string, fits bool) {
+	cover := placement.NewCover(copies)
+	for _, shelf := range shelves {
+		names = append(names, shelf.Name)
+		cover.Add(shelf.Place)
+	}
+	slices.Sort(names)
+	s := ke.stockOf(needed, func(n *fleet.Node) bool {
+		_, found := slices.BinarySearch(names, n.Name())
+		return found
+	})
+	_, fits = placement.Shelve(s.parcels, shelves, copies)
+	return names, fits && cover.Suffices()
+}
+
+// racksOf counts them, up to the most copies that there can be.
+func racksOf(nodes []*fleet.Node) int { return fleet.CoverOf(2, nodes...).Racks() }
+
+// zones returns those that the job has now, by rack.
+func (ke *Keepers) zones() map[string]string {
+	zones := map[string]string{}
+	for _, n := range ke.fleet.Live() {
+		if place := n.Place(); place.Zone != "" {
+			zones[place.Rack] = place.Zone
+		}
+	}
+	return zones
+}

@@ -1,0 +1,108 @@
+// Package keepers gathers what the store lacks on a few nodes that run no model, so that the others can go.
+// Those others are the rest of an allocation that shrinks, or the donors of one that has only keepers. See journal/keepers.md.
+package keepers
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/attempts"
+	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/confirm"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/inspect"
+	"halyard.example/kedge/internal/control/coordinator/roles"
+	"halyard.example/kedge/internal/control/coordinator/storework"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
+	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Keepers is a leader's dealings with them.
+type Keepers struct {
+	cat       catalog.Catalog
+	term      *term.Term
+	fleet     *fleet.Fleet
+	roles     *roles.Roles
+	copies    *copies.Copies
+	confirmer *confirm.Confirmer
+	tasks     *tasks.Tasks
+	inspector *inspect.Inspector
+	work      *storework.Work
+	attempts  *attempts.Attempts
+	collector *collect.Collector
+
+	plan      plan
+	proofs    *storework.Proofs
+	dismissed []Farewell // they have yet to be told
+}
+
+// New returns the Keepers of a new leader.
+func New(
+	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *confirm.Confirmer, ts *tasks.Tasks,
+	in *inspect.Inspector, wk *storework.Work, at *attempts.Attempts, co *collect.Collector,
+) *Keepers {
+	return &Keepers{
+		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, confirmer: wi, tasks: ts,
+		inspector: in, work: wk, attempts: at, collector: co, proofs: wk.NewProofs(),
+	}
+}
+
+// Step follows retention and repair.
+func (ke *Keepers) Step() {
+	if !ke.fleet.Keepers.Only() {
+		ke.plan = plan{}
+	} else if ke.cat.Recalled && ke.fleet.Gathered() {
+		ke.gather()
+	}
+	ke.stepShrinking()
+}
+
+// needed returns the checkpoints that keepers are to have, in the order of their worth.
+//
+// An allocation that shrinks gathers what its end waits for. Any other kept checkpoint would have stayed behind on its nodes in any case.
+// A durable pin is gathered too while the nodes have it, since their copies may go only once the store's have been read back, and that takes far longer.
+func (ke *Keepers) needed(shrinking bool) []*pb.Checkpoint {
+	var lacked, unproven []*pb.Checkpoint
+	candidates := ke.cat.Candidates()
+	for _, k := range slices.Backward(ke.cat.Checkpoints) {
+		id := k.Record.Id
+		bound := len(candidates) > 0 && k == candidates[0] || k.Durable() || ke.collector.BoundForStore(id)
+		switch stays := ke.copies.IsLocal(id) || !ke.copies.Retaining(); {
+		case !stays || !ke.cat.History().Usable(k):
+		case catalog.Secure(k):
+			if ke.collector.Pinned(id) && ke.copies.AnyCopy(k) {
+				unproven = append(unproven, k)
+			}
+		case bound || !shrinking:
+			lacked = append(lacked, k)
+		}
+	}
+	return append(lacked, unproven...)
+}
+
+// Status returns nil unless the job is on keepers.
+func (ke *Keepers) Status() *pb.KeepersStatus {
+	if !ke.fleet.Keepers.Only() {
+		return nil
+	}
+	s := &pb.KeepersStatus{Nodes: ke.cat.Keepers.GetNames(), NoRoom: ke.plan.noRoom, Released: ke.shrunk()}
+	if !ke.cat.HasKeepers() {
+		for _, n := range ke.fleet.Live() {
+			s.Nodes = append(s.Nodes, n.Name())
+		}
+	}
+	wanted := ke.fleet.CopiesWanted()
+	for _, k := range ke.needed(ke.cat.HasKeepers()) {
+		for _, b := range k.Record.Bundles {
+			s.Bytes += int64(wanted) * b.Bytes
+			s.BytesDone += int64(min(wanted, len(ke.copies.OwnHolders(b)))) * b.Bytes
+		}
+	}
+	for _, t := range ke.fetches() {
+		s.BytesDone += t.Done()
+	}
+	s.BytesDone = min(s.BytesDone, s.Bytes)
+	return s
+}

@@ -1,0 +1,180 @@
+package keepers
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator/collect"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Farewell is the last message for a leaver's session.
+type Farewell struct {
+	Session uint64
+	Message *pb.Down
+}
+
+// Shrink starts a SHRINK, and returns the function that moves it on. It may be repeated, as to a new leader.
+// Until the one entry that drops the leavers from the roster, nothing is given up, and any doubt calls it off.
+func (ke *Keepers) Shrink(wish *pb.Shrink) func() (done bool, err error) {
+	begun := false
+	return func() (bool, error) {
+		switch {
+		case ke.cat.HasKeepers():
+			begun = true
+			return ke.shrunk() && ke.fleet.Keepers.Follow(ke.cat.Keepers), nil
+		case begun && ke.cat.Keepers == nil:
+			return true, keepsItsNodes("a run has begun")
+		case begun:
+			return true, keepsItsNodes(ke.cat.Keepers.CalledOff)
+		case !ke.fleet.Keepers.Follow(nil) || !ke.copies.Retaining() || ke.attempts.Finishing(ke.term.Now()):
+			return false, nil
+		}
+		var keepers *pb.Keepers
+		why := ke.obstacle()
+		if why == "" {
+			keepers, why = ke.choose(wish.GetStay(), wish.GetWanted(), wish.GetMost(), ke.zones())
+		}
+		if why != "" {
+			return true, keepsItsNodes(why)
+		}
+		begun = true
+		ke.log(keepers, fmt.Sprintf("%d keepers gather what the store lacks", len(keepers.Names)))
+		return false, nil
+	}
+}
+
+func keepsItsNodes(why string) error {
+	return errcode.New(errcode.Unreachable, "the allocation keeps all of its nodes, since %s", why)
+}
+
+func (ke *Keepers) log(keepers *pb.Keepers, detail string) {
+	ke.term.Log(&pb.Entry{Op: &pb.Entry_Keepers{Keepers: keepers}})
+	ke.term.Event(&pb.Event{Kind: "shrink", Detail: detail})
+	ke.term.StepAgain()
+}
+
+// obstacle says why no node may go, whatever keepers have, or is empty.
+func (ke *Keepers) obstacle() string {
+	hasRanks := func(n *fleet.Node) bool {
+		return slices.ContainsFunc(n.Up().GetReport().GetRuns(), func(r *pb.RunReport) bool { return r.Connected > 0 })
+	}
+	candidates := ke.cat.Candidates()
+	outOfReach := func(k *pb.Checkpoint) bool {
+		awaited := len(candidates) > 0 && k == candidates[0] || ke.collector.BoundForStore(k.Record.Id)
+		return awaited && !catalog.Secure(k) && (!ke.copies.Whole(k) || !ke.cat.History().Usable(k))
+	}
+	switch {
+	case ke.cat.HasDonors() || ke.cat.Cession != nil:
+		return "a hand-over is under way"
+	case slices.ContainsFunc(ke.fleet.Heard(), hasRanks):
+		return "ranks are running"
+	case ke.cat.RollingBack() || ke.fleet.Behind() || ke.cat.Stored.ResetAt != ke.cat.Next.ResetAt:
+		return "the job's history is being changed"
+	case slices.ContainsFunc(ke.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved() }):
+		return "a checkpoint is not saved in two domains"
+	case ke.fleet.RecordsMayBeAway() || len(ke.cat.MissingPins()) > 0 || slices.ContainsFunc(ke.cat.Checkpoints, outOfReach):
+		return "nodes that are away may have a part of what the store lacks"
+	case !slices.ContainsFunc(ke.needed(true), func(k *pb.Checkpoint) bool { return !catalog.Secure(k) }):
+		return "the store lacks nothing"
+	}
+	return ""
+}
+
+// stepShrinking replaces keepers that are lost, and releases the leavers once nothing depends on them.
+func (ke *Keepers) stepShrinking() {
+	if !ke.cat.Shrinks() || !ke.fleet.Keepers.Follow(ke.cat.Keepers) || !ke.fleet.Gathered() || !ke.copies.Retaining() {
+		ke.proofs.Close()
+		return
+	}
+	chosen, why := ke.cat.Keepers, ke.obstacle()
+	named := func(n *fleet.Node, name string) bool { return n.Name() == name }
+	if why == "" && (!slices.EqualFunc(ke.fleet.Live(), chosen.Names, named) || ke.plan.noRoom) {
+		chosen, why = ke.choose(chosen.Names, chosen.Wanted, chosen.Most, chosen.Zones)
+	}
+	switch {
+	case why != "":
+		ke.log(&pb.Keepers{CalledOff: why}, "all nodes stay, since "+why)
+	case !slices.Equal(chosen.Names, ke.cat.Keepers.Names):
+		ke.log(chosen, fmt.Sprintf("the keepers have changed, and are now %d", len(chosen.Names)))
+	case !ke.selfSufficient():
+		ke.proofs.Close()
+	case ke.proofs.Hold(ke.collector.Pinned):
+		ke.proofs.Close()
+		ke.release()
+	}
+}
+
+// selfSufficient reports whether the keepers alone have the votes, and every copy and record that is needed, in enough domains.
+func (ke *Keepers) selfSufficient() bool {
+	elsewhere := func(v *pb.Voter) bool { return !ke.roles.Seated(v) || !ke.fleet.Named(v.Name).Keeper() }
+	unsettled := func(k *pb.Checkpoint) bool {
+		return !catalog.Secure(k) && (ke.awaitsCopies(k) || !k.Durable() && !ke.confirmer.Recorded(k))
+	}
+	// The store log must be able to take the smaller roster.
+	ready := ke.term.StoreError() == "" && ke.cat.Flushed(ke.cat.Version) && !ke.fleet.Overdue()
+	return ready && !slices.ContainsFunc(ke.roles.Voters(), elsewhere) && !slices.ContainsFunc(ke.needed(true), unsettled)
+}
+
+// awaitsCopies reports whether a bundle of k has too few on the keepers. One that only the store has any more gains nothing from the leavers.
+func (ke *Keepers) awaitsCopies(k *pb.Checkpoint) bool {
+	return ke.copies.HealthOf(k).Exposed() > 0 && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool {
+		return len(ke.copies.Holders(b)) > 0 && !ke.copies.RedundantWith(b, nil, false)
+	})
+}
+
+func (ke *Keepers) release() {
+	leavers := ke.fleet.Keepers.Leavers()
+	ke.collector.Review()
+	for _, n := range leavers {
+		// Other jobs may have the room of its copies. It will never hear that they have become durable.
+		farewell := ke.dismiss(n.Session())
+		farewell.Orders = &pb.Orders{}
+		for _, holding := range n.Up().Report.GetHoldings() {
+			if leave, ok := ke.collector.Dispensable(collect.Donated{Holding: holding}); ok {
+				leave.Order(farewell)
+			}
+		}
+		ke.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
+		ke.copies.Caches.Take(n, nil)
+		ke.tasks.Orphan(n)
+	}
+	ke.fleet.Keepers.DismissLeavers()
+	released := proto.CloneOf(ke.cat.Keepers)
+	released.Released = ke.cat.Version
+	ke.log(released, fmt.Sprintf("the job no longer needs %d of its nodes, and drains from %d", len(leavers), len(released.Names)))
+}
+
+func (ke *Keepers) dismiss(session uint64) *pb.Down {
+	down := &pb.Down{Term: ke.term.Config().Term, Released: true}
+	ke.dismissed = append(ke.dismissed, Farewell{session, down})
+	return down
+}
+
+// shrunk reports whether the store log lists only the keepers. Until then, a later epoch would wait for half of all the nodes.
+func (ke *Keepers) shrunk() bool {
+	return ke.cat.HasKeepers() && !ke.cat.Shrinks() && ke.cat.Flushed(ke.cat.Keepers.Released)
+}
+
+// TurnsAway reports whether a new session is that of a leaver which has been released, and so is no member's.
+func (ke *Keepers) TurnsAway(session uint64, hello *pb.Hello) bool {
+	member := slices.Contains(ke.cat.Keepers.GetNames(), hello.Name) || hello.Allocation != ke.cat.Stored.Allocation
+	if !ke.cat.HasKeepers() || ke.cat.Shrinks() || member {
+		return false
+	}
+	ke.dismiss(session)
+	return true
+}
+
+// Released returns the farewells that may go out.
+func (ke *Keepers) Released() (farewells []Farewell) {
+	if ke.shrunk() || !ke.cat.HasKeepers() && ke.cat.Flushed(ke.cat.Version) {
+		farewells, ke.dismissed = ke.dismissed, nil
+	}
+	return farewells
+}
