@@ -34,6 +34,7 @@ The schedules are:
   hard       also a node that crashes its ranks, a slow node, a row of racks, more losses
              than spares, and the launcher's own node
   diskless   no disks, state with no land, and three times the faults
+  drill      fifteen faults in one allocation; --json gives the stages of each recovery
   smoke      one fault and one change of allocation, in well under a minute
 
 Give times as they are at the site. They are divided by --scale.`,
@@ -59,11 +60,12 @@ Give times as they are at the site. They are divided by --scale.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&cfg.Schedule, "schedule", cfg.Schedule, "ordinary, hard, diskless or smoke")
+	flags.StringVar(&cfg.Schedule, "schedule", cfg.Schedule, "ordinary, hard, diskless, drill or smoke")
 	flags.UintSliceVar(&seeds, "seeds", []uint{1}, "each fixes the faults' times and victims for one trial of every system")
 	flags.Float64Var(&cfg.Scale, "scale", cfg.Scale, "how many times faster than at the site time runs")
 	flags.DurationVar(&cfg.Site.Allocation, "allocation-time", cfg.Site.Allocation, "the length of an allocation")
 	flags.DurationVar(&cfg.Site.SetUp, "set-up", cfg.Site.SetUp, "the model's own, at each launch")
+	flags.DurationVar(&cfg.Site.Link, "link-time", cfg.Site.Link, "what a link needs for a node's state, unpacked")
 	flags.DurationVar(&cfg.Site.Queue, "queue", cfg.Site.Queue, "the wait that is charged for each allocation")
 	flags.DurationVar(&cfg.Interval, "interval", 0, "between checkpoints (default 5m for Kedge, and Daly's best for the others)")
 	flags.IntVar(&cfg.Flush, "scr-flush", 0, "SCR flushes every so many checkpoints (default only the last, unless the schedule takes its cache)")

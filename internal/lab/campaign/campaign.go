@@ -99,6 +99,8 @@ func (c Config) check(systems []string) error {
 		return invalid("--scale must be from 1 to 1000, and --size at least 100kB")
 	case c.Site.Allocation < 6*c.Site.Store || min(c.Site.SetUp, c.Site.Queue, c.Interval) < 0 || c.Flush < 0:
 		return invalid("--allocation-time must be at least %v, and no time or count can be negative", 6*c.Site.Store)
+	case c.Site.Link < time.Second || c.Site.Link > c.Site.Store:
+		return invalid("--link-time must be from 1s to %v", c.Site.Store)
 	case !plainPath.MatchString(c.Dir):
 		return invalid("--dir must be a short path of letters, digits and dots, since sockets and Open MPI take no other")
 	}

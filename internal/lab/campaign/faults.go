@@ -63,8 +63,8 @@ func (t *trial) inflict(ctx context.Context, job *job, r *round) error {
 		}
 		victims := t.victims(f, job)
 		t.strikes = append(t.strikes, Strike{Fault: f, Seconds: t.clock.now().Seconds(), Nodes: names(victims), Missed: !came})
-		t.say("%s: %s", strings.TrimSpace(string(f.Harm)+" "+string(f.When)), strings.Join(names(victims), " "))
-		if err := t.strike(ctx, f.Harm, victims, job); err != nil {
+		t.say("%s: %s", f, strings.Join(names(victims), " "))
+		if err := t.strike(ctx, f, victims, job); err != nil {
 			return fmt.Errorf("the fault %q: %w", f.Harm, err)
 		}
 	}
@@ -132,7 +132,7 @@ func (t *trial) victims(f Fault, job *job) []*node {
 		return nil
 	case Launcher:
 		return job.nodes[:1]
-	case Rack:
+	case Rack, KilledRack:
 		return job.upWhere(func(n *node) bool { return n.rack == 1+f.pick%(t.Racks-1) })
 	case Row:
 		return job.upWhere(func(n *node) bool { return n.row() == 1+f.pick%(t.Racks/racksInRow-1) })
@@ -151,7 +151,8 @@ func (t *trial) victims(f Fault, job *job) []*node {
 	return nil
 }
 
-func (t *trial) strike(ctx context.Context, harm Harm, victims []*node, job *job) error {
+func (t *trial) strike(ctx context.Context, f Fault, victims []*node, job *job) error {
+	harm := f.Harm
 	switch {
 	case harm == Warning:
 		job.warn()
@@ -162,11 +163,11 @@ func (t *trial) strike(ctx context.Context, harm Harm, victims []*node, job *job
 		t.clock.note(event{Kind: slowed, Text: victims[0].name})
 		return job.afflict(victims[0], slowFactor)
 	}
-	t.clock.note(event{Kind: struck, Text: string(harm)})
+	t.clock.note(event{Kind: struck, Text: f.String()})
 	if harm == Crashing {
 		return job.afflict(victims[0], 0)
 	}
-	if err := job.lose(victims, harm != Killed); err != nil {
+	if err := job.lose(victims, harm != Killed && harm != KilledRack); err != nil {
 		return err
 	}
 	switch {

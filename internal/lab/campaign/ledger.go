@@ -1,6 +1,7 @@
 package campaign
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -61,6 +62,7 @@ type ledger struct {
 	held        time.Duration // the time with an allocation
 	nodeTime    time.Duration // the same, for each of its nodes
 	recoveries  []time.Duration
+	stages      []Recovery // of each
 	allocations int
 	saves       int
 	savesLost   int // the times that a restore did not get the last checkpoint call
@@ -76,6 +78,13 @@ type ledger struct {
 	struckAt  time.Duration // the first fault since the last step, or 0
 	standing  time.Duration // since a fault stopped the job
 	broken    bool
+	recovery  Recovery // under way
+}
+
+// Recovery is where the time from a fault to the next step went, in seconds.
+type Recovery struct {
+	Fault  string            `json:"fault"` // the first
+	Causes map[Cause]float64 `json:"causes_s"`
 }
 
 // keptStep is a step that no restore has undone yet.
@@ -122,7 +131,9 @@ func (l *ledger) pass(until time.Duration) time.Duration {
 
 func (l *ledger) charge(cause Cause, d time.Duration) {
 	l.lost[cause] += d
-	l.standing += d
+	if l.standing += d; l.broken {
+		l.recovery.Causes[cause] += d.Seconds()
+	}
 }
 
 // enter books the time up to an event, and gives what follows to a cause.
@@ -148,7 +159,7 @@ func (l *ledger) breakOff() {
 // breakDown begins a recovery, unless one is under way.
 func (l *ledger) breakDown() {
 	if l.phases = resuming; !l.broken {
-		l.broken, l.standing = true, 0
+		l.broken, l.standing, l.recovery.Causes = true, 0, map[Cause]float64{}
 	}
 }
 
@@ -162,6 +173,7 @@ func (l *ledger) take(e event) error {
 	case stopping:
 		l.computing, l.phases, l.open = false, leaving, Stopping
 	case struck:
+		l.recovery.Fault = cmp.Or(l.recovery.Fault, e.Text)
 		l.strike(e.At)
 	case slowed:
 		l.slow = true
@@ -219,7 +231,10 @@ func (l *ledger) step(e event) error {
 // endRecovery is for a step. A restore ends none, since the launch may crash before its first step.
 func (l *ledger) endRecovery() {
 	if l.broken {
-		l.recoveries, l.broken = append(l.recoveries, l.standing), false
+		l.recoveries, l.stages, l.broken = append(l.recoveries, l.standing), append(l.stages, l.recovery), false
+	}
+	if l.struckAt <= l.now { // a step may yet end after a fault
+		l.recovery = Recovery{}
 	}
 }
 

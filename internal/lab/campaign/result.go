@@ -43,6 +43,7 @@ type Result struct {
 	Acts   []Act    `json:"person_needed"`
 	// Recoveries are from a fault that stopped the job until it computed again.
 	Recoveries []float64  `json:"recoveries_s"`
+	Stages     []Recovery `json:"recovery_stages"`
 	Store      StoreBytes `json:"store_bytes"`
 
 	Digest         string `json:"digest"`
@@ -56,7 +57,7 @@ type Result struct {
 func (r *Result) add(l *ledger, freeCore bool) {
 	wall := l.held + l.lost[Queue] + l.lost[Person]
 	r.Steps, r.StepSeconds, r.Allocations, r.Checkpoints = len(l.kept), l.stepTime.Seconds(), l.allocations, l.saves
-	r.SavesLost = l.savesLost
+	r.SavesLost, r.Stages = l.savesLost, l.stages
 	r.WallSeconds, r.HeldSeconds, r.NodeHours = wall.Seconds(), l.held.Seconds(), l.nodeTime.Hours()
 	onWorkingNodes := func(d time.Duration) float64 { return 100 * d.Seconds() * float64(r.Nodes) / l.nodeTime.Seconds() }
 	r.Causes = map[Cause]Loss{}

@@ -3,6 +3,7 @@ package campaign
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -10,15 +11,16 @@ import (
 type Harm string
 
 const (
-	Killed   Harm = "killed node"   // its processes die, and their connections are reset
-	Silent   Harm = "silent node"   // it loses power, so nothing more is heard of it
-	Rack     Harm = "rack"          // all of its nodes fall silent
-	Crashing Harm = "crashing node" // any rank on it dies in its next step, and all else works
-	Slow     Harm = "slow node"     // a step takes slowFactor times as long on it, for a stray process
-	Row      Harm = "row of racks"  // they fall silent, and come back with their disks after Site.Outage
-	TooMany  Harm = "too many"      // one more node than there are spares falls silent, rack by rack
-	Launcher Harm = "launcher"      // the node of the job's script falls silent, so the scheduler ends the allocation
-	Warning  Harm = "warning"       // the scheduler tells the job to stop, as before a preemption
+	Killed     Harm = "killed node"   // its processes die, and their connections are reset
+	Silent     Harm = "silent node"   // it loses power, so nothing more is heard of it
+	Rack       Harm = "rack"          // all of its nodes fall silent
+	KilledRack Harm = "killed rack"   // all of its nodes are killed
+	Crashing   Harm = "crashing node" // any rank on it dies in its next step, and all else works
+	Slow       Harm = "slow node"     // a step takes slowFactor times as long on it, for a stray process
+	Row        Harm = "row of racks"  // they fall silent, and come back with their disks after Site.Outage
+	TooMany    Harm = "too many"      // one more node than there are spares falls silent, rack by rack
+	Launcher   Harm = "launcher"      // the node of the job's script falls silent, so the scheduler ends the allocation
+	Warning    Harm = "warning"       // the scheduler tells the job to stop, as before a preemption
 )
 
 const slowFactor = 1.5
@@ -42,6 +44,8 @@ type Fault struct {
 	due  time.Duration // of its round's time
 	pick int           // chooses the victim
 }
+
+func (f Fault) String() string { return strings.TrimSpace(string(f.Harm) + " " + string(f.When)) }
 
 // Schedule is the faults of a campaign, and the kind of job that meets them.
 type Schedule struct {
@@ -83,6 +87,11 @@ var Schedules = map[string]Schedule{
 		{killed, silent, rack, killedMidDrain, silentMidSave, killed},
 		{silent, killedMidSave, killed, silentMidSave, killedMidDrain, silent},
 	}},
+	// This one is for the times of recoveries. Each fault comes once the job computes again, and the job is then told to stop.
+	"drill": {Window: [2]float64{0.05, 0.5}, SpareNodes: 21, Unwatched: true, Rounds: [][]Fault{{
+		killed, silent, killedMidSave, {Harm: KilledRack}, silent, silentMidSave, killed, rack,
+		killedMidSave, killed, silent, silentMidSave, killed, silent, killedMidSave, {Harm: Warning, When: AfterSave},
+	}}},
 	// Nothing in this one depends on the clock, so it suits a test on a busy machine.
 	"smoke": {Unwatched: true, Rounds: [][]Fault{
 		{{Harm: Silent, When: AfterSave}, {Harm: Warning, When: AfterSave}},
