@@ -31,6 +31,8 @@ type poller struct {
 	started time.Time
 	failed  supervisor.Failure
 	counted string // the run of the last failure that the supervisor has counted
+	launch  string
+	changed time.Time // when launch last did
 	nodes   int
 	exam    uint64
 	blames  []*pb.Blame
@@ -42,6 +44,13 @@ type poller struct {
 func (p *poller) noteFailures(last supervisor.Failure) {
 	if p.failed.InARow = last.InARow; last.Run != p.counted {
 		p.failed, p.counted = last, last.Run
+	}
+}
+
+// noteLaunch takes in the run of the launch that is under way, or "" if none is.
+func (p *poller) noteLaunch(run string) {
+	if run != p.launch {
+		p.launch, p.changed = run, time.Now()
 	}
 }
 
@@ -91,7 +100,8 @@ func (p *poller) poll(ctx context.Context) (*pb.Status, error) {
 	}
 	replies, open := make(chan reply), 0
 	launcher := &pb.Launcher{Name: p.name, AgeMs: time.Since(p.started).Milliseconds(), Watches: p.watches, Exam: p.exam, Blames: p.blames, Nodes: uint32(max(0, p.nodes)),
-		FailedRun: p.failed.Run, Failure: strings.ToValidUTF8(p.failed.Cause, "?"), FailuresInARow: uint32(p.failed.InARow)}
+		FailedRun: p.failed.Run, Failure: strings.ToValidUTF8(p.failed.Cause, "?"), FailuresInARow: uint32(p.failed.InARow),
+		Launch: p.launch, LaunchAgeMs: time.Since(cmp.Or(p.changed, p.started)).Milliseconds()}
 	question := &pb.Command{Verb: pb.Command_STATUS, Brief: true}
 	if !p.guest {
 		question.Supervising, question.Launcher = true, launcher

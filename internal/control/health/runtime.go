@@ -25,7 +25,8 @@ type Runtime struct {
 	NodeHoursLost      float64 `json:"node_hours_lost"`      // the rest, as a share of NodeHours
 	NodeHoursEstimated bool    `json:"node_hours_estimated"` // they lack the spares of the time under an earlier release
 
-	LastRecoveryMs int64 `json:"last_recovery_ms"` // from a failure until the job worked again; 0: it has had none
+	LastRecoveryMs int64  `json:"last_recovery_ms"` // from a failure until the job worked again; 0: it has had none
+	LastRecovery   []Loss `json:"last_recovery"`    // its stages, in order
 
 	Failures uint64 `json:"failures"`
 	Unseen   string `json:"unseen"` // what is lost too, but counts as work
@@ -37,6 +38,14 @@ type Loss struct {
 	Text    string  `json:"text"`
 	Ms      int64   `json:"ms"`
 	Share   float64 `json:"share"`
+}
+
+var stages = [...]struct{ name, text string }{
+	timesheet.Noticing:  {"noticing", "noticing"},
+	timesheet.Replacing: {"replacing", "replacing"},
+	timesheet.Starting:  {"starting", "launch and set-up"},
+	timesheet.Choosing:  {"choosing", "choosing"},
+	timesheet.Reading:   {"reading", "reading"},
 }
 
 // RuntimeOf digests a timesheet. It returns nil for a job that has none.
@@ -64,6 +73,9 @@ func RuntimeOf(t *pb.Timesheet) *Runtime {
 		hourMs := float64(time.Hour.Milliseconds())
 		r.NodeHours, r.WorkNodeHours = float64(s.HeldNodeMs)/hourMs, float64(min(max(0, s.WorkNodeMs), s.HeldNodeMs))/hourMs
 		r.NodeHoursLost, r.NodeHoursEstimated = 1-r.WorkNodeHours/r.NodeHours, s.HeldEstimated
+	}
+	for stage, ms := range s.LastStageMs[:min(len(s.LastStageMs), len(stages))] {
+		r.LastRecovery = append(r.LastRecovery, Loss{stages[stage].name, stages[stage].text, ms, float64(ms) / float64(max(1, s.LastRecoveryMs))})
 	}
 	if s.Watched {
 		r.Unseen = "the program's first start-up and its writing of restart files, and slowdown"

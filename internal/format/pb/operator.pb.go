@@ -486,6 +486,8 @@ type Launcher struct {
 	Failure        string                 `protobuf:"bytes,201,opt,name=failure,proto3" json:"failure,omitempty"`                                          // why failed_run failed
 	FailuresInARow uint32                 `protobuf:"varint,202,opt,name=failures_in_a_row,json=failuresInARow,proto3" json:"failures_in_a_row,omitempty"` // of its launches, since the job last saved
 	Nodes          uint32                 `protobuf:"varint,203,opt,name=nodes,proto3" json:"nodes,omitempty"`                                             // that its allocation holds, with the spares and those that are down
+	Launch         string                 `protobuf:"bytes,220,opt,name=launch,proto3" json:"launch,omitempty"`                                            // the run of the launch that is under way; empty between two
+	LaunchAgeMs    int64                  `protobuf:"varint,221,opt,name=launch_age_ms,json=launchAgeMs,proto3" json:"launch_age_ms,omitempty"`            // since that last changed
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -593,6 +595,20 @@ func (x *Launcher) GetFailuresInARow() uint32 {
 func (x *Launcher) GetNodes() uint32 {
 	if x != nil {
 		return x.Nodes
+	}
+	return 0
+}
+
+func (x *Launcher) GetLaunch() string {
+	if x != nil {
+		return x.Launch
+	}
+	return ""
+}
+
+func (x *Launcher) GetLaunchAgeMs() int64 {
+	if x != nil {
+		return x.LaunchAgeMs
 	}
 	return 0
 }
@@ -917,7 +933,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x12\n" +
-	"\x04slot\x18\x03 \x01(\rR\x04slot\"\xc2\x02\n" +
+	"\x04slot\x18\x03 \x01(\rR\x04slot\"\x80\x03\n" +
 	"\bLauncher\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x1d\n" +
 	"\n" +
@@ -931,7 +947,9 @@ const file_operator_proto_rawDesc = "" +
 	"\x04exam\x18\xac\x02 \x01(\x04R\x04exam\x12\x19\n" +
 	"\afailure\x18\xc9\x01 \x01(\tR\afailure\x12*\n" +
 	"\x11failures_in_a_row\x18\xca\x01 \x01(\rR\x0efailuresInARow\x12\x15\n" +
-	"\x05nodes\x18\xcb\x01 \x01(\rR\x05nodes\"\xf1\x01\n" +
+	"\x05nodes\x18\xcb\x01 \x01(\rR\x05nodes\x12\x17\n" +
+	"\x06launch\x18\xdc\x01 \x01(\tR\x06launch\x12#\n" +
+	"\rlaunch_age_ms\x18\xdd\x01 \x01(\x03R\vlaunchAgeMs\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +

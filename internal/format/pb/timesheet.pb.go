@@ -84,6 +84,62 @@ func (Timesheet_Account) EnumDescriptor() ([]byte, []int) {
 	return file_timesheet_proto_rawDescGZIP(), []int{0, 0}
 }
 
+// Stage is a part of a recovery.
+type Timesheet_Stage int32
+
+const (
+	Timesheet_NOTICING  Timesheet_Stage = 0 // until the launcher gives the launch up
+	Timesheet_REPLACING Timesheet_Stage = 1 // until it starts the next
+	Timesheet_STARTING  Timesheet_Stage = 2 // until every rank asks for its state
+	Timesheet_CHOOSING  Timesheet_Stage = 3 // until the leader has a checkpoint for them
+	Timesheet_READING   Timesheet_Stage = 4
+)
+
+// Enum value maps for Timesheet_Stage.
+var (
+	Timesheet_Stage_name = map[int32]string{
+		0: "NOTICING",
+		1: "REPLACING",
+		2: "STARTING",
+		3: "CHOOSING",
+		4: "READING",
+	}
+	Timesheet_Stage_value = map[string]int32{
+		"NOTICING":  0,
+		"REPLACING": 1,
+		"STARTING":  2,
+		"CHOOSING":  3,
+		"READING":   4,
+	}
+)
+
+func (x Timesheet_Stage) Enum() *Timesheet_Stage {
+	p := new(Timesheet_Stage)
+	*p = x
+	return p
+}
+
+func (x Timesheet_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Timesheet_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_timesheet_proto_enumTypes[1].Descriptor()
+}
+
+func (Timesheet_Stage) Type() protoreflect.EnumType {
+	return &file_timesheet_proto_enumTypes[1]
+}
+
+func (x Timesheet_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Timesheet_Stage.Descriptor instead.
+func (Timesheet_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_timesheet_proto_rawDescGZIP(), []int{0, 1}
+}
+
 // Timesheet puts each millisecond since the job's first run in one account.
 type Timesheet struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -114,17 +170,21 @@ type Timesheet struct {
 	UnwatchedMs  int64                  `protobuf:"varint,18,opt,name=unwatched_ms,json=unwatchedMs,proto3" json:"unwatched_ms,omitempty"`                  // since head, time for which no leader has left word
 	Unwatched    Timesheet_Account      `protobuf:"varint,19,opt,name=unwatched,proto3,enum=kedge.Timesheet_Account" json:"unwatched,omitempty"`            // where the last of that went
 	// These are absent up to release 0.6.0.
-	HeldNodes      uint32     `protobuf:"varint,202,opt,name=held_nodes,json=heldNodes,proto3" json:"held_nodes,omitempty"`             // now, with the spares and both sides of a hand-over
-	HeldNodeMs     int64      `protobuf:"varint,203,opt,name=held_node_ms,json=heldNodeMs,proto3" json:"held_node_ms,omitempty"`        // over the runtime and the job's first start-up
-	WorkNodeMs     int64      `protobuf:"varint,204,opt,name=work_node_ms,json=workNodeMs,proto3" json:"work_node_ms,omitempty"`        // of the nodes with ranks, over the work and that start-up
-	FirstStartMs   int64      `protobuf:"varint,206,opt,name=first_start_ms,json=firstStartMs,proto3" json:"first_start_ms,omitempty"`  // that start-up, until it is known how many nodes have ranks
-	HeldEstimated  bool       `protobuf:"varint,205,opt,name=held_estimated,json=heldEstimated,proto3" json:"held_estimated,omitempty"` // the time before they were counted is taken to have had no spares
-	Failures       uint64     `protobuf:"varint,20,opt,name=failures,proto3" json:"failures,omitempty"`
-	LastFailures   []*Failure `protobuf:"bytes,21,rep,name=last_failures,json=lastFailures,proto3" json:"last_failures,omitempty"`           // oldest first
-	FailedRun      string     `protobuf:"bytes,22,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"`                    // set from a failure until the job works again
-	RecoveryMs     int64      `protobuf:"varint,200,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`               // since the first of the failures that the job has yet to get over
-	LastRecoveryMs int64      `protobuf:"varint,201,opt,name=last_recovery_ms,json=lastRecoveryMs,proto3" json:"last_recovery_ms,omitempty"` // the same, when it last worked again
-	FailedLaunch   string     `protobuf:"bytes,24,opt,name=failed_launch,json=failedLaunch,proto3" json:"failed_launch,omitempty"`           // the last of which `kedge run` has said that it failed
+	HeldNodes      uint32          `protobuf:"varint,202,opt,name=held_nodes,json=heldNodes,proto3" json:"held_nodes,omitempty"`             // now, with the spares and both sides of a hand-over
+	HeldNodeMs     int64           `protobuf:"varint,203,opt,name=held_node_ms,json=heldNodeMs,proto3" json:"held_node_ms,omitempty"`        // over the runtime and the job's first start-up
+	WorkNodeMs     int64           `protobuf:"varint,204,opt,name=work_node_ms,json=workNodeMs,proto3" json:"work_node_ms,omitempty"`        // of the nodes with ranks, over the work and that start-up
+	FirstStartMs   int64           `protobuf:"varint,206,opt,name=first_start_ms,json=firstStartMs,proto3" json:"first_start_ms,omitempty"`  // that start-up, until it is known how many nodes have ranks
+	HeldEstimated  bool            `protobuf:"varint,205,opt,name=held_estimated,json=heldEstimated,proto3" json:"held_estimated,omitempty"` // the time before they were counted is taken to have had no spares
+	Failures       uint64          `protobuf:"varint,20,opt,name=failures,proto3" json:"failures,omitempty"`
+	LastFailures   []*Failure      `protobuf:"bytes,21,rep,name=last_failures,json=lastFailures,proto3" json:"last_failures,omitempty"`           // oldest first
+	FailedRun      string          `protobuf:"bytes,22,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"`                    // set from a failure until the job works again
+	RecoveryMs     int64           `protobuf:"varint,200,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`               // since the first of the failures that the job has yet to get over
+	LastRecoveryMs int64           `protobuf:"varint,201,opt,name=last_recovery_ms,json=lastRecoveryMs,proto3" json:"last_recovery_ms,omitempty"` // the same, when it last worked again
+	Stage          Timesheet_Stage `protobuf:"varint,220,opt,name=stage,proto3,enum=kedge.Timesheet_Stage" json:"stage,omitempty"`                // of that recovery
+	StageMs        []int64         `protobuf:"varint,221,rep,packed,name=stage_ms,json=stageMs,proto3" json:"stage_ms,omitempty"`                 // by Stage; they add up to recovery_ms
+	LastStageMs    []int64         `protobuf:"varint,222,rep,packed,name=last_stage_ms,json=lastStageMs,proto3" json:"last_stage_ms,omitempty"`   // and these to last_recovery_ms
+	WorkedLaunch   string          `protobuf:"bytes,223,opt,name=worked_launch,json=workedLaunch,proto3" json:"worked_launch,omitempty"`          // the last launch of `kedge run` in which the job has worked
+	FailedLaunch   string          `protobuf:"bytes,24,opt,name=failed_launch,json=failedLaunch,proto3" json:"failed_launch,omitempty"`           // the last of which `kedge run` has said that it failed
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -411,6 +471,34 @@ func (x *Timesheet) GetLastRecoveryMs() int64 {
 	return 0
 }
 
+func (x *Timesheet) GetStage() Timesheet_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Timesheet_NOTICING
+}
+
+func (x *Timesheet) GetStageMs() []int64 {
+	if x != nil {
+		return x.StageMs
+	}
+	return nil
+}
+
+func (x *Timesheet) GetLastStageMs() []int64 {
+	if x != nil {
+		return x.LastStageMs
+	}
+	return nil
+}
+
+func (x *Timesheet) GetWorkedLaunch() string {
+	if x != nil {
+		return x.WorkedLaunch
+	}
+	return ""
+}
+
 func (x *Timesheet) GetFailedLaunch() string {
 	if x != nil {
 		return x.FailedLaunch
@@ -482,8 +570,7 @@ var File_timesheet_proto protoreflect.FileDescriptor
 
 const file_timesheet_proto_rawDesc = "" +
 	"\n" +
-	"\x0ftimesheet.proto\x12\x05kedge\"\xbb\n" +
-	"\n" +
+	"\x0ftimesheet.proto\x12\x05kedge\"\xa0\f\n" +
 	"\tTimesheet\x12\x19\n" +
 	"\bspent_ms\x18\x01 \x03(\x03R\aspentMs\x12,\n" +
 	"\x04open\x18\x02 \x01(\x0e2\x18.kedge.Timesheet.AccountR\x04open\x12\x17\n" +
@@ -531,7 +618,11 @@ const file_timesheet_proto_rawDesc = "" +
 	"failed_run\x18\x16 \x01(\tR\tfailedRun\x12 \n" +
 	"\vrecovery_ms\x18\xc8\x01 \x01(\x03R\n" +
 	"recoveryMs\x12)\n" +
-	"\x10last_recovery_ms\x18\xc9\x01 \x01(\x03R\x0elastRecoveryMs\x12#\n" +
+	"\x10last_recovery_ms\x18\xc9\x01 \x01(\x03R\x0elastRecoveryMs\x12-\n" +
+	"\x05stage\x18\xdc\x01 \x01(\x0e2\x16.kedge.Timesheet.StageR\x05stage\x12\x1a\n" +
+	"\bstage_ms\x18\xdd\x01 \x03(\x03R\astageMs\x12#\n" +
+	"\rlast_stage_ms\x18\xde\x01 \x03(\x03R\vlastStageMs\x12$\n" +
+	"\rworked_launch\x18\xdf\x01 \x01(\tR\fworkedLaunch\x12#\n" +
 	"\rfailed_launch\x18\x18 \x01(\tR\ffailedLaunch\"s\n" +
 	"\aAccount\x12\t\n" +
 	"\x05QUEUE\x10\x00\x12\b\n" +
@@ -543,7 +634,13 @@ const file_timesheet_proto_rawDesc = "" +
 	"RELAUNCHES\x10\x04\x12\x0e\n" +
 	"\n" +
 	"NODE_WAITS\x10\x05\x12\x16\n" +
-	"\x12ALLOCATION_CHANGES\x10\x06\"S\n" +
+	"\x12ALLOCATION_CHANGES\x10\x06\"M\n" +
+	"\x05Stage\x12\f\n" +
+	"\bNOTICING\x10\x00\x12\r\n" +
+	"\tREPLACING\x10\x01\x12\f\n" +
+	"\bSTARTING\x10\x02\x12\f\n" +
+	"\bCHOOSING\x10\x03\x12\v\n" +
+	"\aREADING\x10\x04\"S\n" +
 	"\aFailure\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x17\n" +
@@ -561,23 +658,25 @@ func file_timesheet_proto_rawDescGZIP() []byte {
 	return file_timesheet_proto_rawDescData
 }
 
-var file_timesheet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_timesheet_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_timesheet_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_timesheet_proto_goTypes = []any{
 	(Timesheet_Account)(0), // 0: kedge.Timesheet.Account
-	(*Timesheet)(nil),      // 1: kedge.Timesheet
-	(*Failure)(nil),        // 2: kedge.Failure
+	(Timesheet_Stage)(0),   // 1: kedge.Timesheet.Stage
+	(*Timesheet)(nil),      // 2: kedge.Timesheet
+	(*Failure)(nil),        // 3: kedge.Failure
 }
 var file_timesheet_proto_depIdxs = []int32{
 	0, // 0: kedge.Timesheet.open:type_name -> kedge.Timesheet.Account
 	0, // 1: kedge.Timesheet.start_up:type_name -> kedge.Timesheet.Account
 	0, // 2: kedge.Timesheet.unwatched:type_name -> kedge.Timesheet.Account
-	2, // 3: kedge.Timesheet.last_failures:type_name -> kedge.Failure
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 3: kedge.Timesheet.last_failures:type_name -> kedge.Failure
+	1, // 4: kedge.Timesheet.stage:type_name -> kedge.Timesheet.Stage
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_timesheet_proto_init() }
@@ -590,7 +689,7 @@ func file_timesheet_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timesheet_proto_rawDesc), len(file_timesheet_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,

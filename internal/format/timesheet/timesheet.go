@@ -3,7 +3,6 @@
 package timesheet
 
 import (
-	"cmp"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -92,7 +91,7 @@ func (s Sheet) add(a Account, ms int64) {
 		s.WorkNodeMs += ms * int64(s.Nodes)
 	}
 	if s.FailedRun != "" && (a == Relaunches || a == NodeWaits) {
-		s.RecoveryMs += ms
+		s.addToRecovery(ms)
 	}
 	if n := len(s.LastFailures); n > 0 && s.FailedRun != "" && a != Work && a != Queue {
 		s.LastFailures[n-1].LostMs = max(0, s.LastFailures[n-1].LostMs+ms)
@@ -125,7 +124,7 @@ func (s Sheet) Turn(to Account, agoMs int64) {
 		s.Open, s.OpenMs = to, s.Move(s.Open, to, min(agoMs, s.OpenMs))
 	}
 	if to == Work && s.FailedRun != "" {
-		s.FailedRun, s.LastRecoveryMs, s.RecoveryMs = "", cmp.Or(max(0, s.RecoveryMs), s.LastRecoveryMs), 0
+		s.endRecovery()
 	}
 }
 

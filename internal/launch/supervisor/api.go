@@ -59,6 +59,7 @@ type History struct {
 	Before     *pb.Status    // at the last launch
 	Last       *pb.Status    // the last that was heard
 	StartUp    time.Duration // from a launch until the ranks asked for their state, when they last restored one; 0 for a watched job
+	UnderWay   bool          // the last launch has not been given up
 	Serving    bool          // the cluster was, at the last observation
 	Unfinished bool          // the job's last run was cut short or stopped
 	Reached    *pb.Outcome   // the last checkpoint of a run that came to its end, unless the job has gone on since

@@ -161,7 +161,7 @@ func (s *supervisor) run() *pb.RunStatus {
 }
 
 func (s *supervisor) History() History {
-	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took,
+	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took, UnderWay: s.phase == running || s.phase == blaming,
 		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to, Unfinished: s.Unfinished, Reached: s.Reached,
 		Failure: s.failure.counted(s.failures, s.before, s.last), Rhythm: s.pulse.rhythm(), Blames: s.court.Cases(), Exam: s.court.exam.serial}
 }

@@ -138,6 +138,9 @@ func (out sink) runtime(t *pb.Timesheet) {
 	out.gauge("node_hours", "What the whole job has used, with its spares and both sides of each hand-over.", r.NodeHours)
 	out.gauge("node_hours_lost_ratio", "The share of those that the same steps would not need with no loss and no spare.", r.NodeHoursLost)
 	out.gauge("last_recovery_seconds", "From the last failure until the job worked again.", seconds(r.LastRecoveryMs))
+	for _, stage := range r.LastRecovery {
+		out.gauge("last_recovery_stage_seconds", "The parts of that time.", seconds(stage.Ms), "stage", stage.Account)
+	}
 	out.counter("redone_seconds", "The whole job's work that was undone.", seconds(sheet.Spent(timesheet.Redone)))
 	out.counter("failures", "Times that the whole job has lost a rank, a node or its cluster.", float64(r.Failures))
 }

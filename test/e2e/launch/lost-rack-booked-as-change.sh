@@ -18,5 +18,6 @@ op status
 (($(booked relaunches node_waits) >= 4000 * failures)) || wrong "a recovery is not booked as one: $(booked allocation_changes) ms are changes of allocation"
 holds status "j['runtime']['failures'] == $failures" || wrong "the job has failed $failures times: $(cat log)"
 control || holds status "j['runtime']['last_recovery_ms'] >= 4000" || wrong "the last recovery is not given"
+control || holds status "[s['ms'] >= 3000 for s in j['runtime']['last_recovery'] if s['account'] == 'starting'] == [True]" || wrong "the set-up is not shown apart: $(ask status "j['runtime']")"
 holds status "(r := j['runtime'])['node_hours'] * 3.6e6 >= 12 * (r['ms'] + 3000) and r['work_node_hours'] < r['node_hours'] * 8 / 12" || wrong "the node-hours lack the spares"
 right "each recovery is a relaunch"

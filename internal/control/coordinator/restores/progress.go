@@ -28,6 +28,16 @@ func (rs *Restores) Awaited() bool {
 	return false
 }
 
+// Joined reports whether every rank of the run has asked for its state.
+func (rs *Restores) Joined() bool {
+	for _, r := range rs.rounds {
+		if r.joined {
+			return true
+		}
+	}
+	return false
+}
+
 // reading reports whether ranks may be reading what a round has chosen.
 func (rs *Restores) reading(choice *pb.Choice, r *round) bool {
 	return isPending(choice) && rs.term.Still(rs.restores, r.chosen) < rs.term.AttemptDeadline()

@@ -66,6 +66,7 @@ type round struct {
 	chosen  time.Time
 	broken  time.Time // since when the chosen checkpoint has not been whole
 	waiting time.Time // since when a restored rank has waited for ranks that have not joined
+	joined  bool      // every rank has asked for it
 	cramped bool      // an event has said that a node lacks room
 	owners  []int32   // rank to bundle, in the chosen checkpoint
 	read    term.Motion
@@ -105,6 +106,7 @@ func (rs *Restores) Step(room Room) {
 			rs.rounds[number] = r
 		}
 		choice := rs.cat.Round(number).GetChoice()
+		r.joined = r.joined || tallies[number].told+tallies[number].untold >= run.Size
 		switch t := tallies[number]; {
 		case choice.GetRestored() || choice.GetError() != "":
 			r.owners = nil

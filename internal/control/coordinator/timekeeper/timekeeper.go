@@ -106,6 +106,7 @@ func (k *Clock) Step(waiting int) (urgent bool) {
 	}
 	k.explain()
 	k.turn()
+	k.followRecovery()
 	s, logged := k.sheet, k.cat.Next.Timesheet
 	// The log entry that ends the last drain may be the agents' last write.
 	ending := s.Open == timesheet.AllocationChanges && k.cat.Drain.Id != 0 && s.Wall()-timesheet.Of(logged).Wall() >= timing.Glance.Milliseconds()
