@@ -73,6 +73,17 @@ enum {
   VERSIONS   /* text is a VeloC name -> the same as KEPT, and after that array, each one's version of the name */
 };
 
+/* A request about a remembered set-up. Its first argument says which. The stamps are those of KEDGE_MEMO. */
+enum { MEMO = 80 };
+enum {
+  MEMO_RECALL,  /* launch, floor, ordinal -> {the memo}; or KEDGE_ELOST, which stands for the rank's vote against */
+  MEMO_COMPUTE, /* the same, from a rank that knows that all will compute -> nothing */
+  MEMO_VOTE,    /* whether the rank has verified the memo -> whether all ranks have */
+  MEMO_GROW,    /* bytes -> {the new memo, with that much room} */
+  MEMO_KEEP,    /* its bytes, or 0 to give it up */
+  MEMO_FORGET   /* launch */
+};
+
 /* Flags of BEGIN, beside those of kedge_checkpoint. The bits from HOLD_SHIFT up are the seq of the hold's first call.
  * GROWN: the rank learnt its size only in this call, so no buffer could be ready. It touches the new pages itself, or gives up. */
 enum { TOOK_TICKET = 1 << 16, GROWN = 1 << 17, HOLD_SHIFT = 24 };

@@ -8,7 +8,7 @@ module kedge
 
   public :: kedge_info_t, kedge_open, kedge_open_mpi, kedge_close, kedge_error
   public :: kedge_field, kedge_texts, kedge_saving, kedge_loading, kedge_is_loading, kedge_has, kedge_old_bytes
-  public :: kedge_layout_changed, kedge_uncovered
+  public :: kedge_setting_up, kedge_layout_changed, kedge_uncovered
   public :: kedge_drop, kedge_cancel, kedge_skip, kedge_wait
   public :: kedge_status, kedge_advise, kedge_advise_mpi
   public :: kedge_probe, kedge_saved_size, kedge_saved_entry, kedge_write_path, kedge_read_path
@@ -20,7 +20,7 @@ module kedge
   integer, parameter, public :: KEDGE_EINVAL = -1, KEDGE_ENOAGENT = -2, KEDGE_EMISMATCH = -3, KEDGE_EREPLACED = -4
   integer, parameter, public :: KEDGE_ETIMEOUT = -5, KEDGE_ELOST = -6, KEDGE_EUNREACHABLE = -7, KEDGE_ENOROOM = -8
   integer, parameter, public :: KEDGE_EDENIED = -9, KEDGE_EUNSAFE = -10, KEDGE_ESYSTEM = -11
-  integer, parameter, public :: KEDGE_PIN = 2, KEDGE_REQUIRED = 4, KEDGE_REPLACE = 8
+  integer, parameter, public :: KEDGE_PIN = 2, KEDGE_REQUIRED = 4, KEDGE_REPLACE = 8, KEDGE_ANY_STEP = 16
   integer, parameter, public :: KEDGE_SAVED = 1, KEDGE_DURABLE = 2
   integer, parameter, public :: KEDGE_CHECKPOINT_NOW = 1, KEDGE_STOP_NOW = 2
 
@@ -157,6 +157,18 @@ contains
     kedge_loading = c_loading(k%core, info, ierr) /= 0
     call c_move_units(k%core, c_funloc(move_unit))
     call c_fit_stack(k%core, logical(kedge_loading, c_bool))
+  end function
+
+  logical function kedge_setting_up(k, key, ierr, flags)
+    type(kedge_t), intent(in) :: k
+    character(*), intent(in) :: key
+    integer, intent(out) :: ierr
+    integer, intent(in), optional :: flags
+    integer(c_int) :: bits
+    bits = 0
+    if (present(flags)) bits = flags
+    kedge_setting_up = c_setting_up(k%core, to_c(key), bits, ierr) /= 0
+    call c_fit_stack(k%core, logical(kedge_setting_up, c_bool))
   end function
 
   ! A unit keeps its own position and length, and so does not notice that a restore has changed its file.

@@ -18,9 +18,10 @@ var coreParts = map[string][]string{
 	"base":     {},
 	"snapshot": {"base"},
 	"session":  {"base", "snapshot"},
+	"memo":     {"base", "snapshot", "session"},
 	"regions":  {"base", "snapshot"},
 	"outputs":  {"base", "snapshot", "session", "regions"},
-	"calls":    {"base", "snapshot", "session", "regions", "outputs"},
+	"calls":    {"base", "snapshot", "session", "memo", "regions", "outputs"},
 }
 
 func coreFiles(t *testing.T, pattern string) []string {

@@ -113,6 +113,7 @@ struct kedge {
   struct outputs *outputs;   /* outputs */
   struct progress *progress; /* calls */
   struct fields *fields;     /* calls; NULL until it is needed */
+  struct memos *memos;       /* memo; likewise */
 };
 
 /* The body may not add or remove any. */

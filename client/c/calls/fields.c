@@ -4,7 +4,7 @@
  * Its memory is read or written only inside the call that names it, or under a guard that this call has set. */
 #include "loop.h"
 
-static int have_fields(kedge_t *k) {
+int kdg_have_fields(kedge_t *k) {
   int code = kdg_usable(k);
   if (!code && !k->fields && !(k->fields = calloc(1, sizeof *k->fields))) code = k->broken = kdg_fail_errno(k, "list the fields");
   return code;
@@ -102,7 +102,7 @@ static int fill_field(kedge_t *k, struct item *r, const kedge_field_t *field, co
 
 /* Plain bytes have none, which is an error. A name that the checkpoint lacks can only be a block, and takes either. */
 static int64_t saved_order(const kedge_t *k, const char *name) {
-  const struct item *saved = kdg_find_saved(k, name);
+  const struct item *saved = kdg_recalled(k) ? kdg_find(kdg_recalled(k), name) : kdg_find_saved(k, name);
   return saved ? *kdg_value(saved->text, "order=").text : KEDGE_ORDER_C;
 }
 
@@ -111,18 +111,19 @@ static int take_field(kedge_t *k, kedge_field_t field) {
   struct description d;
   struct strided memory;
   if (!field.name) field.name = "";
-  if (!field.order && turn == LOADING) field.order = saved_order(k, field.name);
+  if (!field.order && kedge_is_loading(k)) field.order = saved_order(k, field.name);
   const char *problem = kdg_describe(&d, &field);
   if (!problem && d.bytes && !field.ptr) problem = "has no memory; allocate it first";
   if (problem) return kdg_fail(k, KEDGE_EINVAL, "field \"%.255s\" %s", field.name, problem);
   kdg_find_runs(&memory, &field, &d);
+  if (kdg_is_setting_up(k)) return kdg_set_up_field(k, field.name, &d, &memory);
   struct item *r = find_field(k, field.name);
   if (turn == LOADING) return fill_field(k, r, &field, &d, &memory);
   return turn == LISTING ? list_field(k, r, &field, &d, &memory) : copy_field(k, r, &field, &d, &memory);
 }
 
 int kedge_fields(kedge_t *k, const kedge_field_t *list, size_t count) {
-  int code = have_fields(k);
+  int code = kdg_have_fields(k);
   if (code || !count) return code;
   struct fields *f = k->fields;
   if (!f->turn) {
@@ -184,10 +185,10 @@ static int end_loop(int *result, int code) {
 }
 
 int kedge_saving(kedge_t *k, int64_t step, unsigned flags, int *result) {
-  int code = have_fields(k);
+  int code = kdg_have_fields(k);
   if (code) return end_loop(result, code);
   enum turn turn = k->fields->turn;
-  if (turn == LOADING) return end_loop(result, kdg_check_no_loop(k, "kedge_saving"));
+  if (turn && !kdg_is_saving(k)) return end_loop(result, kdg_check_no_loop(k, "kedge_saving"));
   if (turn && step != k->fields->attempt.step) return end_loop(result, fail_left_save(k, step, flags));
   if (turn == COPYING) return end_loop(result, end_save(k));
   if (turn == LISTING) end_listing(k);
@@ -256,8 +257,8 @@ static int end_load(kedge_t *k, kedge_info_t *info) {
 
 int kedge_loading(kedge_t *k, kedge_info_t *info, int *result) {
   if (info) *info = (kedge_info_t){0};
-  int code = have_fields(k);
-  if (!code && kedge_is_loading(k)) return end_loop(result, end_load(k, info));
+  int code = kdg_have_fields(k);
+  if (!code && kdg_is_loading(k)) return end_loop(result, end_load(k, info));
   if (!code) code = kdg_check_no_loop(k, "kedge_loading");
   if (!code) code = begin_load(k);
   if (code) return end_loop(result, code);
@@ -272,7 +273,7 @@ int kedge_drop(kedge_t *k, const char *name) {
   if (!name) return kdg_fail(k, KEDGE_EINVAL, "kedge_drop needs a name");
   const struct item *region = kdg_find(kdg_regions(k), name);
   if (region && !region->pass && (code = kedge_unprotect(k, name))) return code;
-  if (kedge_is_loading(k)) return kdg_add(&k->fields->dropped, name) ? KEDGE_OK : kdg_fail_loop(k, kdg_fail_errno(k, "drop the field"));
+  if (kdg_is_loading(k)) return kdg_add(&k->fields->dropped, name) ? KEDGE_OK : kdg_fail_loop(k, kdg_fail_errno(k, "drop the field"));
   if (k->fields) kdg_remove(&k->fields->torn, name);
   kdg_waive(k, name);
   kdg_forget_path(k, name);
@@ -282,5 +283,6 @@ int kedge_drop(kedge_t *k, const char *name) {
 /* Fails a loop that the program has left, since the handle is closing. */
 int kdg_end_loop(kedge_t *k) {
   if (!kdg_check_no_loop(k, "kedge_close")) return KEDGE_OK;
+  if (kdg_is_setting_up(k)) return kdg_end_set_up(k);
   return kdg_is_saving(k) ? end_save(k) : end_load(k, NULL);
 }

@@ -45,6 +45,7 @@ static void free_handle(kedge_t *k) {
   kdg_free_files(k->files);
   kdg_free_regions(k->regions);
   free_fields(k->fields);
+  free(k->memos);
   free(k->progress);
   free(k->session);
   free(k->copier);
@@ -89,6 +90,7 @@ static void shut_down(kedge_t *k) {
   kdg_stop_helper(k);
   kdg_drop_files(k);
   kdg_drop_restored_files(k);
+  kdg_forget_memos(k);
   kdg_say_goodbye(k);
   kdg_unmap_saved(k);
   close_descriptors(k);

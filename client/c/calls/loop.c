@@ -12,16 +12,21 @@ int kdg_fail_loop(kedge_t *k, int code) {
 static enum turn turn_of(const kedge_t *k) { return k && k->fields ? k->fields->turn : NO_TURN; }
 
 bool kdg_is_saving(const kedge_t *k) { return turn_of(k) == LISTING || turn_of(k) == COPYING; }
-int kedge_is_loading(const kedge_t *k) { return turn_of(k) == LOADING; }
+bool kdg_is_loading(const kedge_t *k) { return turn_of(k) == LOADING; }
+bool kdg_is_setting_up(const kedge_t *k) { return turn_of(k) == REMEMBERING || turn_of(k) == RECALLING; }
+int kedge_is_loading(const kedge_t *k) { return turn_of(k) == LOADING || turn_of(k) == RECALLING; }
 
-int kedge_has(const kedge_t *k, const char *name) { return kedge_is_loading(k) && (kdg_find_saved(k, name) || kdg_find(&k->fields->arrays, name)); }
+int kedge_has(const kedge_t *k, const char *name) {
+  if (kdg_recalled(k)) return kdg_find(kdg_recalled(k), name) != NULL;
+  return kdg_is_loading(k) && (kdg_find_saved(k, name) || kdg_find(&k->fields->arrays, name));
+}
 
 /* Fails the call, and the loop too, if one is under way. */
 int kdg_check_no_loop(kedge_t *k, const char *call) {
   if (!turn_of(k)) return KEDGE_OK;
   char why[KEDGE_ERROR_BYTES];
   snprintf(why, sizeof why, "%s was called before the loop of %s had ended; let that loop finish, and use kedge_cancel to give it up", call,
-           kdg_is_saving(k) ? "kedge_saving" : "kedge_loading");
+           kdg_is_saving(k) ? "kedge_saving" : kdg_is_loading(k) ? "kedge_loading" : "kedge_setting_up");
   kdg_fail_loop(k, kdg_fail(k, KEDGE_EINVAL, "%s", why));
   return kdg_fail(k, KEDGE_EINVAL, "%s", why);
 }

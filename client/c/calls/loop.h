@@ -5,7 +5,7 @@
 #include "private.h"
 
 /* Which run of the routine is under way. */
-enum turn { NO_TURN, LISTING, COPYING, LOADING };
+enum turn { NO_TURN, LISTING, COPYING, LOADING, REMEMBERING, RECALLING };
 
 struct fields {
   enum turn turn;

@@ -72,7 +72,7 @@ static bool may_probe(kedge_t *k) {
 /* A load that had failed before it began has no entries, and its failure says why. */
 static int check_entries(kedge_t *k) {
   int code = kdg_usable(k);
-  return code || !kedge_is_loading(k) || kdg_saved(k)->view.table ? code : kdg_fail_loop(k, KEDGE_OK);
+  return code || !kdg_is_loading(k) || kdg_saved(k)->view.table ? code : kdg_fail_loop(k, KEDGE_OK);
 }
 
 /* A checkpoint call may have made another the newest. */
@@ -85,10 +85,11 @@ static int have_entries(kedge_t *k) {
 }
 
 int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {
-  int code = have_entries(k);
+  int code = kdg_recalled(k) ? kdg_usable(k) : have_entries(k);
   if (code) return code;
   if (!name || !bytes) return kdg_fail(k, KEDGE_EINVAL, "kedge_saved_size needs a name, and somewhere to put the size");
   const struct item *e = kdg_find_saved(k, name);
+  if (kdg_recalled(k) && (code = kdg_find_recalled(k, name, &e))) return code;
   if (!e) return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint holds nothing named \"%s\" for rank %d; kedge_saved_entry lists what it has", name, k->rank);
   if (kdg_value(e->text, "divided=").bytes)
     return kdg_fail(k, KEDGE_EMISMATCH, "\"%s\" was saved in blocks on %llu ranks, so it has no size for rank %d; keep its global shape in a region "
@@ -99,17 +100,27 @@ int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {
 
 int kedge_saved_description(kedge_t *k, const char *name, const char **description) {
   int code = check_entries(k);
-  if (!code && !(kdg_saved(k)->view.table && k->progress->saved_after == kdg_tally(k).calls)) {
+  if (!code && !kdg_recalled(k) && !(kdg_saved(k)->view.table && k->progress->saved_after == kdg_tally(k).calls)) {
     uint64_t told = k->progress->told_sizes; /* the program has not asked for this probe */
     code = kedge_probe(k, NULL);
     k->progress->told_sizes = told;
   }
-  const struct item *saved = code ? NULL : kdg_find_saved(k, name);
+  const struct item *saved = code ? NULL : kdg_recalled(k) ? kdg_find(kdg_recalled(k), name) : kdg_find_saved(k, name);
   *description = saved && saved->text ? saved->text : "";
   return code;
 }
 
+static int recalled_entry(kedge_t *k, size_t index, const char **name, size_t *bytes, int *is_file) {
+  const struct items *all = kdg_recalled(k);
+  if (index >= all->count) return kdg_fail(k, KEDGE_NONE, "the set-up has %zu fields on this rank", all->count);
+  if (name) *name = all->at[index].name;
+  if (bytes) *bytes = all->at[index].bytes;
+  if (is_file) *is_file = false;
+  return KEDGE_OK;
+}
+
 int kedge_saved_entry(kedge_t *k, size_t index, const char **name, size_t *bytes, int *is_file) {
+  if (kdg_recalled(k)) return recalled_entry(k, index, name, bytes, is_file);
   int code = have_entries(k);
   if (code) return code;
   if (index >= kdg_saved(k)->view.table->entries) return kdg_fail(k, KEDGE_NONE, "the checkpoint holds %u regions and files for this rank", kdg_saved(k)->view.table->entries);

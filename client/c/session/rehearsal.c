@@ -35,3 +35,11 @@ unsigned kdg_rehearse(kedge_t *k, void flush(void)) {
   await_end(k, flush); /* a whole interval's work is unsaved now */
   return 0;
 }
+
+/* Tells the rehearsal how a set-up has gone, in one line for each rank. */
+void kdg_note_set_up(bool recalled, const char *note) {
+  const char *path = kdg_env("KEDGE_REHEARSAL_SET_UPS");
+  int fd = path ? open(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600) : -1;
+  if (fd >= 0) dprintf(fd, "%s %s\n", recalled ? "recalled" : "computed", note);
+  kdg_close(&fd);
+}

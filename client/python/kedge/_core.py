@@ -10,7 +10,7 @@ from ctypes import POINTER, c_char, c_char_p, c_double, c_int, c_int64, c_size_t
 
 from ._errors import InvalidError, ResourceError
 
-PIN, REQUIRED, REPLACE = 2, 4, 8
+PIN, REQUIRED, REPLACE, ANY_STEP = 2, 4, 8, 16
 CHECKPOINT_NOW, STOP_NOW = 1, 2
 SAVED_ORDER, C_ORDER, F_ORDER = 0, ord("C"), ord("F")
 SAME, STRIDES, BLOCK, ARRAY = 1, 2, 4, 8
@@ -98,6 +98,7 @@ def library() -> ctypes.CDLL:
     lib.kedge_uncovered.argtypes = (handle, c_char_p, POINTER(c_int64))
     lib.kedge_save_packed.argtypes = (handle, c_int64, c_uint, POINTER(Packed), c_int64)
     lib.kedge_loading.argtypes = (handle, POINTER(Info), POINTER(c_int))
+    lib.kedge_setting_up.argtypes = (handle, c_char_p, c_uint, POINTER(c_int))
     lib.kedge_is_loading.argtypes = (handle,)
     lib.kedge_packed_fields.argtypes = (handle, POINTER(Packed))
     lib.kedge_cancel.argtypes = (handle, c_char_p)

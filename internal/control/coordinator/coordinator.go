@@ -19,6 +19,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/inspect"
 	"halyard.example/kedge/internal/control/coordinator/keepers"
 	"halyard.example/kedge/internal/control/coordinator/orders"
+	"halyard.example/kedge/internal/control/coordinator/recall"
 	"halyard.example/kedge/internal/control/coordinator/repair"
 	"halyard.example/kedge/internal/control/coordinator/restores"
 	"halyard.example/kedge/internal/control/coordinator/roles"
@@ -82,6 +83,7 @@ type Coordinator struct {
 	summarizer *summaries.Summarizer
 	repairer   *repair.Repairer
 	keepers    *keepers.Keepers
+	recaller   *recall.Recaller
 	clock      *timekeeper.Clock
 	handover   *handover.Handover
 	storeLog   *storelog.Writer
@@ -115,10 +117,11 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.summarizer = summaries.New(c.term, c.copies)
 	c.repairer = repair.New(c.term, c.fleet, c.roles, c.copies, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector)
 	c.keepers = keepers.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.tasks, c.inspector, c.work, c.attempts, c.collector)
+	c.recaller = recall.New(c.term, c.fleet, c.roles)
 	c.clock = timekeeper.New(c.term, c.fleet, c.runs, c.restores)
 	c.handover = handover.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.work, c.attempts, c.collector)
 	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.confirmer, c.runs, c.copies, c.work, c.collector, c.clock)
-	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.tasks, c.attempts, c.restores, c.collector)
+	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.tasks, c.attempts, c.restores, c.collector, c.recaller)
 	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.work, c.attempts, c.restores, c.collector, c.clock, c.storeLog)
 	c.desk = commands.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector, c.keepers, c.handover, c.reporter)
 	return c
@@ -146,6 +149,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 	c.confirmer.StepConfirm()
 	c.confirmer.StepUnlogged()
 	c.storeLog.Step()
+	c.recaller.Step()
 	out.Downs = c.sender.Send()
 	for _, farewell := range c.handover.Released() {
 		out.Downs = append(out.Downs, orders.Down(farewell))
@@ -210,6 +214,7 @@ func (c *Coordinator) Size() int { return c.fleet.Size() }
 func (c *Coordinator) Command(id uint64, command *pb.Command) {
 	c.clock.Hear(command.Launcher)
 	c.sender.Examine(command.Launcher.GetExam())
+	c.recaller.Hear(command)
 	c.desk.Take(id, command)
 }
 

@@ -20,6 +20,7 @@ func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
 	}
 	c.fleet.Connect(n, session, first, now)
 	c.sender.StartAfresh(n)
+	c.recaller.NoteSession()
 	c.takeReport(n, first, now)
 }
 
@@ -34,6 +35,7 @@ func (c *Coordinator) takeReport(n *fleet.Node, up *pb.Up, now time.Time) {
 	last, before, troubled := n.Up(), n.StateBytes(), n.DiskTrouble()
 	c.copies.TakeChanges(n, c.fleet.Hear(n, up, now))
 	c.copies.Caches.Take(n, up.Report.GetCached())
+	c.recaller.Take(n, up.Report.GetMemos())
 	if last != nil {
 		c.tasks.CountStoreUse(n, last.Report.GetUsage(), up.Report.GetUsage())
 		if up.Report.GetUsage().GetRefusals() > last.Report.GetUsage().GetRefusals() {
@@ -54,6 +56,7 @@ func (c *Coordinator) Disconnect(session uint64, now time.Time) {
 		c.copies.Caches.Take(n, nil)
 		c.fleet.Disconnect(n, now)
 		c.tasks.Orphan(n)
+		c.recaller.NoteSession()
 	}
 }
 

@@ -585,7 +585,8 @@ type Report struct {
 	LateBeats     uint32                 `protobuf:"varint,141,opt,name=late_beats,json=lateBeats,proto3" json:"late_beats,omitempty"` // of the last eight, those for which the process woke late
 	Retired       *Retired               `protobuf:"bytes,160,opt,name=retired,proto3" json:"retired,omitempty"`
 	Endings       *Endings               `protobuf:"bytes,170,opt,name=endings,proto3" json:"endings,omitempty"`
-	Exam          *Exam                  `protobuf:"bytes,300,opt,name=exam,proto3" json:"exam,omitempty"`              // the last
+	Exam          *Exam                  `protobuf:"bytes,300,opt,name=exam,proto3" json:"exam,omitempty"` // the last
+	Memos         *MemoReport            `protobuf:"bytes,730,opt,name=memos,proto3" json:"memos,omitempty"`
 	Cached        []uint64               `protobuf:"fixed64,210,rep,packed,name=cached,proto3" json:"cached,omitempty"` // bundles that it has dropped and can still read; they count as no copies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -722,6 +723,13 @@ func (x *Report) GetEndings() *Endings {
 func (x *Report) GetExam() *Exam {
 	if x != nil {
 		return x.Exam
+	}
+	return nil
+}
+
+func (x *Report) GetMemos() *MemoReport {
+	if x != nil {
+		return x.Memos
 	}
 	return nil
 }
@@ -2100,23 +2108,25 @@ type Orders struct {
 	Runs  []*RunOrders           `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"` // one for each active run in the Report that the leader has judged
 	// Holders for new bundles, best first, none in this node's rack. The first
 	// copies-1 complete a placement.Cover where that can be done; the rest are for hedging.
-	Partners     []*Peer  `protobuf:"bytes,2,rep,name=partners,proto3" json:"partners,omitempty"`
-	Home         *Peer    `protobuf:"bytes,240,opt,name=home,proto3" json:"home,omitempty"` // this node, as others get it for a partner
-	Copies       uint32   `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
-	Drop         []uint64 `protobuf:"fixed64,4,rep,packed,name=drop,proto3" json:"drop,omitempty"`
-	Tasks        []*Task  `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"` // a task that is no longer listed is cancelled
-	StoreGranted bool     `protobuf:"varint,6,opt,name=store_granted,json=storeGranted,proto3" json:"store_granted,omitempty"`
-	StoreReads   uint32   `protobuf:"varint,95,opt,name=store_reads,json=storeReads,proto3" json:"store_reads,omitempty"` // with that: how many requests it may have under way
-	DamageSeen   uint64   `protobuf:"varint,7,opt,name=damage_seen,json=damageSeen,proto3" json:"damage_seen,omitempty"`
-	Exam         uint64   `protobuf:"varint,300,opt,name=exam,proto3" json:"exam,omitempty"`                             // as in Launcher
-	IntervalMs   int64    `protobuf:"varint,8,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // advice: checkpoint this often
-	Keep         uint32   `protobuf:"varint,9,opt,name=keep,proto3" json:"keep,omitempty"`
-	Job          string   `protobuf:"bytes,10,opt,name=job,proto3" json:"job,omitempty"`                          // of the saved checkpoints, if any
-	Size         uint32   `protobuf:"varint,11,opt,name=size,proto3" json:"size,omitempty"`                       // 0: any number of ranks fits
-	Undescribed  string   `protobuf:"bytes,30,opt,name=undescribed,proto3" json:"undescribed,omitempty"`          // with size: a region that binds the job to it
-	Domains      uint32   `protobuf:"varint,12,opt,name=domains,proto3" json:"domains,omitempty"`                 // with a live node; 0 while the allocation is still joining
-	Dispensable  []uint64 `protobuf:"fixed64,13,rep,packed,name=dispensable,proto3" json:"dispensable,omitempty"` // holdings that the job can do without, should another job need their room
-	Neighbors    []*Peer  `protobuf:"bytes,31,rep,name=neighbors,proto3" json:"neighbors,omitempty"`              // in this node's own domain, best first: holders for what its sick disk cannot take
+	Partners     []*Peer      `protobuf:"bytes,2,rep,name=partners,proto3" json:"partners,omitempty"`
+	Home         *Peer        `protobuf:"bytes,240,opt,name=home,proto3" json:"home,omitempty"` // this node, as others get it for a partner
+	Copies       uint32       `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
+	Drop         []uint64     `protobuf:"fixed64,4,rep,packed,name=drop,proto3" json:"drop,omitempty"`
+	Tasks        []*Task      `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"` // a task that is no longer listed is cancelled
+	StoreGranted bool         `protobuf:"varint,6,opt,name=store_granted,json=storeGranted,proto3" json:"store_granted,omitempty"`
+	StoreReads   uint32       `protobuf:"varint,95,opt,name=store_reads,json=storeReads,proto3" json:"store_reads,omitempty"` // with that: how many requests it may have under way
+	DamageSeen   uint64       `protobuf:"varint,7,opt,name=damage_seen,json=damageSeen,proto3" json:"damage_seen,omitempty"`
+	Exam         uint64       `protobuf:"varint,300,opt,name=exam,proto3" json:"exam,omitempty"` // as in Launcher
+	Memos        *MemoOrders  `protobuf:"bytes,730,opt,name=memos,proto3" json:"memos,omitempty"`
+	MemoFetches  []*MemoFetch `protobuf:"bytes,731,rep,name=memo_fetches,json=memoFetches,proto3" json:"memo_fetches,omitempty"` // the urgent ones first
+	IntervalMs   int64        `protobuf:"varint,8,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`     // advice: checkpoint this often
+	Keep         uint32       `protobuf:"varint,9,opt,name=keep,proto3" json:"keep,omitempty"`
+	Job          string       `protobuf:"bytes,10,opt,name=job,proto3" json:"job,omitempty"`                          // of the saved checkpoints, if any
+	Size         uint32       `protobuf:"varint,11,opt,name=size,proto3" json:"size,omitempty"`                       // 0: any number of ranks fits
+	Undescribed  string       `protobuf:"bytes,30,opt,name=undescribed,proto3" json:"undescribed,omitempty"`          // with size: a region that binds the job to it
+	Domains      uint32       `protobuf:"varint,12,opt,name=domains,proto3" json:"domains,omitempty"`                 // with a live node; 0 while the allocation is still joining
+	Dispensable  []uint64     `protobuf:"fixed64,13,rep,packed,name=dispensable,proto3" json:"dispensable,omitempty"` // holdings that the job can do without, should another job need their room
+	Neighbors    []*Peer      `protobuf:"bytes,31,rep,name=neighbors,proto3" json:"neighbors,omitempty"`              // in this node's own domain, best first: holders for what its sick disk cannot take
 	// Holdings that must stay even after the next checkpoint is saved. A diskless node takes
 	// no checkpoint that would, with these, leave it no room for a restore.
 	Lasting    []uint64 `protobuf:"fixed64,90,rep,packed,name=lasting,proto3" json:"lasting,omitempty"`
@@ -2235,6 +2245,20 @@ func (x *Orders) GetExam() uint64 {
 		return x.Exam
 	}
 	return 0
+}
+
+func (x *Orders) GetMemos() *MemoOrders {
+	if x != nil {
+		return x.Memos
+	}
+	return nil
+}
+
+func (x *Orders) GetMemoFetches() []*MemoFetch {
+	if x != nil {
+		return x.MemoFetches
+	}
+	return nil
 }
 
 func (x *Orders) GetIntervalMs() int64 {
@@ -3252,7 +3276,8 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\vatlas.proto\x1a\rfitness.proto\x1a\frecord.proto\"\x96\x04\n" +
+	"node.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\vatlas.proto\x1a\rfitness.proto\x1a\n" +
+	"memo.proto\x1a\frecord.proto\"\x96\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12 \n" +
@@ -3295,7 +3320,7 @@ const file_node_proto_rawDesc = "" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
 	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\x12+\n" +
-	"\x11durable_within_ms\x18\x90\x03 \x01(\x03R\x0fdurableWithinMs\"\xe6\x04\n" +
+	"\x11durable_within_ms\x18\x90\x03 \x01(\x03R\x0fdurableWithinMs\"\x90\x05\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -3313,7 +3338,8 @@ const file_node_proto_rawDesc = "" +
 	"late_beats\x18\x8d\x01 \x01(\rR\tlateBeats\x12)\n" +
 	"\aretired\x18\xa0\x01 \x01(\v2\x0e.kedge.RetiredR\aretired\x12)\n" +
 	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\x12 \n" +
-	"\x04exam\x18\xac\x02 \x01(\v2\v.kedge.ExamR\x04exam\x12\x17\n" +
+	"\x04exam\x18\xac\x02 \x01(\v2\v.kedge.ExamR\x04exam\x12(\n" +
+	"\x05memos\x18\xda\x05 \x01(\v2\x11.kedge.MemoReportR\x05memos\x12\x17\n" +
 	"\x06cached\x18\xd2\x01 \x03(\x06R\x06cached\"3\n" +
 	"\aRetired\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
@@ -3456,7 +3482,7 @@ const file_node_proto_rawDesc = "" +
 	"keeperRoom\"K\n" +
 	"\tWorkplace\x12(\n" +
 	"\aseating\x18\x01 \x01(\x0e2\x0e.kedge.SeatingR\aseating\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xce\a\n" +
+	"\x05cores\x18\x02 \x01(\tR\x05cores\"\xae\b\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12 \n" +
@@ -3469,7 +3495,9 @@ const file_node_proto_rawDesc = "" +
 	"storeReads\x12\x1f\n" +
 	"\vdamage_seen\x18\a \x01(\x04R\n" +
 	"damageSeen\x12\x13\n" +
-	"\x04exam\x18\xac\x02 \x01(\x04R\x04exam\x12\x1f\n" +
+	"\x04exam\x18\xac\x02 \x01(\x04R\x04exam\x12(\n" +
+	"\x05memos\x18\xda\x05 \x01(\v2\x11.kedge.MemoOrdersR\x05memos\x124\n" +
+	"\fmemo_fetches\x18\xdb\x05 \x03(\v2\x10.kedge.MemoFetchR\vmemoFetches\x12\x1f\n" +
 	"\vinterval_ms\x18\b \x01(\x03R\n" +
 	"intervalMs\x12\x12\n" +
 	"\x04keep\x18\t \x01(\rR\x04keep\x12\x10\n" +
@@ -3647,11 +3675,14 @@ var file_node_proto_goTypes = []any{
 	(*Path)(nil),          // 32: kedge.Path
 	(*Endings)(nil),       // 33: kedge.Endings
 	(*Exam)(nil),          // 34: kedge.Exam
-	(*Span)(nil),          // 35: kedge.Span
-	(*Bundle)(nil),        // 36: kedge.Bundle
-	(*Atlas)(nil),         // 37: kedge.Atlas
-	(*Wish)(nil),          // 38: kedge.Wish
-	(*Versions)(nil),      // 39: kedge.Versions
+	(*MemoReport)(nil),    // 35: kedge.MemoReport
+	(*Span)(nil),          // 36: kedge.Span
+	(*Bundle)(nil),        // 37: kedge.Bundle
+	(*Atlas)(nil),         // 38: kedge.Atlas
+	(*Wish)(nil),          // 39: kedge.Wish
+	(*Versions)(nil),      // 40: kedge.Versions
+	(*MemoOrders)(nil),    // 41: kedge.MemoOrders
+	(*MemoFetch)(nil),     // 42: kedge.MemoFetch
 }
 var file_node_proto_depIdxs = []int32{
 	5,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
@@ -3668,49 +3699,52 @@ var file_node_proto_depIdxs = []int32{
 	7,  // 11: kedge.Report.retired:type_name -> kedge.Retired
 	33, // 12: kedge.Report.endings:type_name -> kedge.Endings
 	34, // 13: kedge.Report.exam:type_name -> kedge.Exam
-	25, // 14: kedge.LastCall.outcome:type_name -> kedge.Outcome
-	35, // 15: kedge.RunReport.ranks:type_name -> kedge.Span
-	13, // 16: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
-	15, // 17: kedge.RunReport.rounds:type_name -> kedge.RoundReport
-	12, // 18: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	35, // 19: kedge.RunReport.dead:type_name -> kedge.Span
-	25, // 20: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
-	14, // 21: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	36, // 22: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	37, // 23: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
-	1,  // 24: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
-	16, // 25: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	38, // 26: kedge.RoundReport.wish:type_name -> kedge.Wish
-	31, // 27: kedge.RoundReport.loaded:type_name -> kedge.RoundReport.LoadedEntry
-	39, // 28: kedge.Holding.versions:type_name -> kedge.Versions
-	20, // 29: kedge.Usage.workplace:type_name -> kedge.Workplace
-	0,  // 30: kedge.Workplace.seating:type_name -> kedge.Seating
-	24, // 31: kedge.Orders.runs:type_name -> kedge.RunOrders
-	23, // 32: kedge.Orders.partners:type_name -> kedge.Peer
-	23, // 33: kedge.Orders.home:type_name -> kedge.Peer
-	29, // 34: kedge.Orders.tasks:type_name -> kedge.Task
-	23, // 35: kedge.Orders.neighbors:type_name -> kedge.Peer
-	22, // 36: kedge.Orders.cached:type_name -> kedge.CachedCall
-	23, // 37: kedge.Orders.sounded:type_name -> kedge.Peer
-	4,  // 38: kedge.Peer.disk_site:type_name -> kedge.DiskSite
-	25, // 39: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	26, // 40: kedge.RunOrders.choices:type_name -> kedge.Choice
-	14, // 41: kedge.Outcome.skip:type_name -> kedge.Skip
-	28, // 42: kedge.Choice.sources:type_name -> kedge.Source
-	27, // 43: kedge.Choice.route:type_name -> kedge.Route
-	37, // 44: kedge.Route.atlas:type_name -> kedge.Atlas
-	28, // 45: kedge.Route.sources:type_name -> kedge.Source
-	36, // 46: kedge.Source.bundle:type_name -> kedge.Bundle
-	23, // 47: kedge.Source.holders:type_name -> kedge.Peer
-	23, // 48: kedge.Source.cachers:type_name -> kedge.Peer
-	2,  // 49: kedge.Task.kind:type_name -> kedge.Task.Kind
-	28, // 50: kedge.Task.source:type_name -> kedge.Source
-	35, // 51: kedge.Task.ranks:type_name -> kedge.Span
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	35, // 14: kedge.Report.memos:type_name -> kedge.MemoReport
+	25, // 15: kedge.LastCall.outcome:type_name -> kedge.Outcome
+	36, // 16: kedge.RunReport.ranks:type_name -> kedge.Span
+	13, // 17: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
+	15, // 18: kedge.RunReport.rounds:type_name -> kedge.RoundReport
+	12, // 19: kedge.RunReport.modes:type_name -> kedge.ModeCount
+	36, // 20: kedge.RunReport.dead:type_name -> kedge.Span
+	25, // 21: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
+	14, // 22: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	37, // 23: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	38, // 24: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	1,  // 25: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	16, // 26: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	39, // 27: kedge.RoundReport.wish:type_name -> kedge.Wish
+	31, // 28: kedge.RoundReport.loaded:type_name -> kedge.RoundReport.LoadedEntry
+	40, // 29: kedge.Holding.versions:type_name -> kedge.Versions
+	20, // 30: kedge.Usage.workplace:type_name -> kedge.Workplace
+	0,  // 31: kedge.Workplace.seating:type_name -> kedge.Seating
+	24, // 32: kedge.Orders.runs:type_name -> kedge.RunOrders
+	23, // 33: kedge.Orders.partners:type_name -> kedge.Peer
+	23, // 34: kedge.Orders.home:type_name -> kedge.Peer
+	29, // 35: kedge.Orders.tasks:type_name -> kedge.Task
+	41, // 36: kedge.Orders.memos:type_name -> kedge.MemoOrders
+	42, // 37: kedge.Orders.memo_fetches:type_name -> kedge.MemoFetch
+	23, // 38: kedge.Orders.neighbors:type_name -> kedge.Peer
+	22, // 39: kedge.Orders.cached:type_name -> kedge.CachedCall
+	23, // 40: kedge.Orders.sounded:type_name -> kedge.Peer
+	4,  // 41: kedge.Peer.disk_site:type_name -> kedge.DiskSite
+	25, // 42: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	26, // 43: kedge.RunOrders.choices:type_name -> kedge.Choice
+	14, // 44: kedge.Outcome.skip:type_name -> kedge.Skip
+	28, // 45: kedge.Choice.sources:type_name -> kedge.Source
+	27, // 46: kedge.Choice.route:type_name -> kedge.Route
+	38, // 47: kedge.Route.atlas:type_name -> kedge.Atlas
+	28, // 48: kedge.Route.sources:type_name -> kedge.Source
+	37, // 49: kedge.Source.bundle:type_name -> kedge.Bundle
+	23, // 50: kedge.Source.holders:type_name -> kedge.Peer
+	23, // 51: kedge.Source.cachers:type_name -> kedge.Peer
+	2,  // 52: kedge.Task.kind:type_name -> kedge.Task.Kind
+	28, // 53: kedge.Task.source:type_name -> kedge.Source
+	36, // 54: kedge.Task.ranks:type_name -> kedge.Span
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -3722,6 +3756,7 @@ func file_node_proto_init() {
 	file_endings_proto_init()
 	file_atlas_proto_init()
 	file_fitness_proto_init()
+	file_memo_proto_init()
 	file_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

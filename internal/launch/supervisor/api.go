@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -160,6 +161,7 @@ type Plan struct {
 	RollCall bool
 	// Suspicious asks for the Origin of a failure even if the launcher's messages must be read for it.
 	Suspicious bool
+	Memo       rankenv.MemoStamps
 }
 
 // ByRank returns each rank's node.

@@ -86,6 +86,7 @@ func (s *supervisor) fenced() bool {
 // replaced acts on a run that can save nothing more. Its program need not have noticed.
 func (s *supervisor) replaced() {
 	if !s.rival(s.Status.Run) {
+		s.memos.cut()
 		s.fail("its run was ended by a command, another run or a restart of the cluster, and could save nothing more", false)
 		return
 	}
@@ -130,6 +131,7 @@ func (s *supervisor) fail(cause string, crash bool) {
 	s.noteEnd()
 	s.mourned = s.layout.lost(s.Status)
 	progress := facts.Progressed(s.before, s.last)
+	s.memos.fail(crash, progress)
 	// Ranks can outlive a launcher that was killed.
 	s.strays = s.out.Kill || s.unclosed(s.run()) || len(s.mourned) > 0 || s.Status == nil || s.strays && !progress
 	if progress && facts.Newest(s.last).GetStep() != facts.Newest(s.before).GetStep() {
@@ -226,6 +228,7 @@ func (s *supervisor) fallBack(loop string) bool {
 	s.say("rollback", "%s; going back to %s, and pinning the newer ones", loop, facts.Describe(to))
 	s.retreat.times, s.retreat.to, s.crashes, s.failures, s.repeats = s.retreat.times+1, to.Step, 0, 0, 0
 	s.out.Rollback = &pb.Command{Verb: pb.Command_ROLLBACK, Id: to.Id, PinNewer: true}
+	s.memos.cut()
 	s.enter(retreating)
 	return true
 }

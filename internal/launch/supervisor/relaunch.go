@@ -47,6 +47,7 @@ func (s *supervisor) launchAgain() bool {
 	}
 	s.strays = s.LeavesStrays()
 	s.stop.callOff()
+	s.memos.cut()
 	s.before, s.clean = s.last, false // so that the last run, which was told to stop, no longer counts
 	s.crashes, s.failures, s.repeats = 0, 0, 0
 	s.enter(placing)

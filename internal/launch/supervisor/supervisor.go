@@ -42,6 +42,7 @@ type supervisor struct {
 	retreat  retreat
 	custody  custody
 	ahead    readAhead
+	memos    memoLine
 	court    court
 	sizer    sizer
 	requests relaunchRequests
@@ -383,6 +384,7 @@ func (s *supervisor) launch() {
 	p.LastTry = s.crashes >= max(s.MaxFailures-1, 1)
 	p.RollCall = s.needsRollCall(p.Idle)
 	s.court.launch(p)
+	s.memos.launch(p, s.Now)
 	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, slices.Clone(p.Idle), "", p.Run
 	s.narrator.resumed, s.signalled, s.failed, s.relaunch = 0, stepSignals{}, Exit{}, ""
 	s.custody.sure = s.Now

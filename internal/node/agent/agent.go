@@ -8,6 +8,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/memos"
 	"halyard.example/kedge/internal/node/pathprobe"
 	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/runs"
@@ -25,6 +26,7 @@ type Agent struct {
 	held    *holdings.Set
 	saver   *save.Saver
 	sources *restore.Sources
+	memos   *memos.Shelf
 	runs    *runs.Host
 	tasks   *tasks.Set
 	disk    distinctDisk
@@ -46,7 +48,8 @@ func newAgent(life context.Context, c Config, shared store.Store) (*Agent, error
 	a.saver = save.New(a.held, c.Copies)
 	a.saver.IgnoreNaNs = c.IgnoreNaNs
 	a.sources = restore.New(a.held, shared, c.RestoreWait)
-	a.runs = runs.New(runs.Config{Store: c.Store, Socket: c.Socket, Keep: c.Keep, Interval: c.Interval}, a.held, a.saver, a.sources)
+	a.memos = memos.New(a.Board, a.held.Pool)
+	a.runs = runs.New(runs.Config{Store: c.Store, Socket: c.Socket, Keep: c.Keep, Interval: c.Interval}, a.held, a.saver, a.sources, a.memos)
 	a.tasks = tasks.New(a.held, a.sources)
 	return a, nil
 }
@@ -60,6 +63,7 @@ func (a *Agent) Report() *pb.Report {
 	a.held.Report(report)
 	a.sources.Report(report)
 	a.tasks.Report(report)
+	a.memos.Report(report)
 	a.disk.withhold(report)
 	return report
 }
@@ -74,5 +78,6 @@ func (a *Agent) Obey(orders *pb.Orders) {
 	a.runs.Obey()
 	a.tasks.Obey()
 	a.held.Obey()
+	a.memos.Obey()
 	a.Wake.Fire()
 }

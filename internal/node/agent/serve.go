@@ -78,7 +78,7 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	peers := transfer.NewClient(credentials, a.Log)
 	peers.Wire, peers.Need = c.Wire, a.held.Pool.Need
 	defer peers.Close()
-	a.saver.Peers, a.sources.Peers = peers, peers
+	a.saver.Peers, a.sources.Peers, a.memos.Peers = peers, peers, peers
 	membership, refuse := context.WithCancelCause(a.Life)
 	defer refuse(nil)
 	if hello.DiskSite, err = a.disk.begin(records, refuse); err != nil {
@@ -92,7 +92,7 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 		}()
 	}
 	a.serving.Go(func() {
-		c.Wire.Serve(a.Life, data, transfer.Named(credentials, hello.DataAddress), a.held, a.Sched, c.AttemptDeadline)
+		c.Wire.Serve(a.Life, data, transfer.Named(credentials, hello.DataAddress), transfer.WithMemos(a.held, a.memos), a.Sched, c.AttemptDeadline)
 	})
 	go func() {
 		if err := a.sounder.Run(membership, c.Name, data.Addr(), credentials.Certificates[0].PrivateKey.(ed25519.PrivateKey).Seed(), a.Notify); err != nil {

@@ -9,6 +9,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/memos"
 	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/save"
 	"halyard.example/kedge/internal/node/transfer"
@@ -29,6 +30,7 @@ type Host struct {
 	held     *holdings.Set
 	saver    *save.Saver
 	sources  *restore.Sources
+	memos    *memos.Shelf
 	runs     map[string]*run // under the board's lock
 	misfit   *pb.Misfit      // likewise
 	lastCall *pb.LastCall    // likewise
@@ -39,8 +41,8 @@ type Host struct {
 }
 
 // New returns a host with no runs.
-func New(config Config, held *holdings.Set, saver *save.Saver, sources *restore.Sources) *Host {
-	host := &Host{Board: held.Board, config: config, held: held, saver: saver, sources: sources, runs: map[string]*run{}, retired: takeFarewells(config.Socket)}
+func New(config Config, held *holdings.Set, saver *save.Saver, sources *restore.Sources, shelf *memos.Shelf) *Host {
+	host := &Host{Board: held.Board, config: config, held: held, saver: saver, sources: sources, memos: shelf, runs: map[string]*run{}, retired: takeFarewells(config.Socket)}
 	held.Packing = host.packing
 	return host
 }

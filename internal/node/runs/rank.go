@@ -13,6 +13,7 @@ import (
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/memos"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
@@ -33,6 +34,7 @@ type rank struct {
 	publish   func(snapshot.Status)
 	published snapshot.Status
 	ticket    *snapshot.Ticket
+	memos     *memos.Rank
 	seat      *sched.Seat // it computes from a checkpoint call or the end of a wait, until it waits, restores or leaves
 
 	connected, died bool
@@ -410,6 +412,9 @@ func (k *rank) Wait(ctx context.Context, seq uint64, durable bool) (snapshot.Inf
 	return snapshot.Info{}, k.skipped(seq)
 }
 
+// Memos implements snapshot.HasMemos.
+func (k *rank) Memos() snapshot.Memoizer { return k.memos }
+
 // Close implements snapshot.Rank.
 func (k *rank) Close(clean bool) {
 	host, r, now := k.host, k.run, time.Now()
@@ -417,6 +422,7 @@ func (k *rank) Close(clean bool) {
 	defer host.Unlock()
 	k.connected, k.died, k.durableSeq, k.leftAt = false, !clean, 0, now
 	k.seat.Leave()
+	k.memos.Leave()
 	k.withdraw()
 	r.called(false)
 	if k.died {

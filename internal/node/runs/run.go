@@ -76,7 +76,7 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 	}
 	r.noteOpening(hello)
 	k := &rank{host: host, run: r, id: hello.Rank, connected: true, calls: hello.Calls, publish: publish, ticket: hello.Ticket, seat: host.Sched.Seat(hello.PID), replaces: map[uint64]uint64{}}
-	k.numaNode = k.seat.NumaNode()
+	k.numaNode, k.memos = k.seat.NumaNode(), host.memos.Seat(hello)
 	if old := r.ranks[k.id]; old != nil {
 		k.bytes, k.mode, k.replaces, k.unrestored = old.bytes, old.mode, old.replaces, old.unrestored
 		k.calls = old.calls

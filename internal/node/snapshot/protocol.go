@@ -106,12 +106,20 @@ const (
 	kindArrays    kind = 0x21
 	kindHistory   kind = 0x40
 	kindVouch     kind = 0x30
+	kindMemo      kind = 0x50
 
 	holdShift    = 0x18
 	verbLabel    = 0x0
 	verbKept     = 0x1
 	verbRollBack = 0x2
 	verbVersions = 0x3
+
+	verbRecall  = 0x0
+	verbCompute = 0x1
+	verbVote    = 0x2
+	verbGrow    = 0x3
+	verbKeep    = 0x4
+	verbForget  = 0x5
 
 	codeNone       = 0x1
 	codeSkipped    = 0x2

@@ -61,12 +61,20 @@ const (
 	kindArrays    kind = C.ARRAYS
 	kindHistory   kind = C.HISTORY
 	kindVouch     kind = C.VOUCH
+	kindMemo      kind = C.MEMO
 
 	holdShift    = C.HOLD_SHIFT
 	verbLabel    = C.LABEL
 	verbKept     = C.KEPT
 	verbRollBack = C.ROLL_BACK
 	verbVersions = C.VERSIONS
+
+	verbRecall  = C.MEMO_RECALL
+	verbCompute = C.MEMO_COMPUTE
+	verbVote    = C.MEMO_VOTE
+	verbGrow    = C.MEMO_GROW
+	verbKeep    = C.MEMO_KEEP
+	verbForget  = C.MEMO_FORGET
 
 	codeNone       = C.KEDGE_NONE
 	codeSkipped    = C.KEDGE_SKIPPED

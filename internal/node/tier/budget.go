@@ -97,7 +97,7 @@ func (p *Pool) allocated() (n int64) {
 	for _, s := range p.slabs {
 		n += s.allocated()
 	}
-	return n + p.ledger.of(forCopies) + p.ledger.of(forIdle)
+	return n + p.ledger.of(forCopies) + p.ledger.of(forIdle) + p.Memos.touched
 }
 
 func (p *Pool) measure() {
@@ -215,6 +215,7 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 	// Pages that came or went during the read must not look like the ranks'.
 	p.note(max(allocated, p.allocated()), system)
 	p.noteSpare()
+	p.Memos.shed()
 	before, claimed, unused := p.used(), p.claimed(), time.Since(b.takenAt) > surplusLife
 	if b.lean && (claimed > 0 && b.calm >= 2*claimed || unused) {
 		p.shedSlabs(p.used()-p.buffered()+leanBytes(claimed), p.isSurplus)
@@ -234,7 +235,7 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 		shortage = &Shortage{system}
 	}
 	next = mostWatch
-	if seconds := float64(b.reach-used) / 2 / rankAppetite / float64(min(max(1, b.ranks), mostAppetites)); (used > 0 || b.short) && seconds < next.Seconds() {
+	if seconds := float64(b.reach-used-p.Memos.room) / 2 / rankAppetite / float64(min(max(1, b.ranks), mostAppetites)); (used+p.Memos.room > 0 || b.short) && seconds < next.Seconds() {
 		next = max(leastWatch, time.Duration(seconds*float64(time.Second)))
 	}
 	squeezed := shortage != nil || used > max(0, b.optional()) && b.reach-used < b.left/2

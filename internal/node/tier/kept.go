@@ -91,6 +91,7 @@ func (k *Kept) promiseMore(packed, state int64) error {
 	k.promise.resize(k.promise.bytes + packed)
 	k.state += state
 	p.copies[k] = true
+	p.Memos.shed()
 	return nil
 }
 

@@ -40,6 +40,7 @@ type Pool struct {
 	Rooms  *Rooms
 	Growth Growth
 	Cache  *MemoryCache
+	Memos  *Memos
 
 	ledger ledger
 	life   context.Context
@@ -83,6 +84,7 @@ func (l Limits) NewPool(s *sched.Scheduler, freed func()) *Pool {
 		sched: s, budget: budget{lean: l.Lean, read: ReadMemory, leftover: math.MaxInt64, changed: make(chan struct{}, 1)},
 	}
 	p.Rooms, p.Growth, p.Cache = &Rooms{ledger: &p.ledger}, Growth{p}, &MemoryCache{pool: p}
+	p.Memos = &Memos{pool: p}
 	p.budget.note(0, ReadMemory())
 	return p
 }
@@ -295,6 +297,7 @@ func (p *Pool) reconsider(change func()) {
 	defer p.mu.Unlock()
 	change()
 	p.noteSpare()
+	p.Memos.shed()
 	p.shedSegments(p.limit())
 	p.shedSlabs(p.limit(), p.isSurplus)
 }
@@ -307,6 +310,9 @@ func (p *Pool) Close() {
 		if s.pins == 0 && s.holds == 0 {
 			p.remove(s)
 		}
+	}
+	for len(p.Memos.all) > 0 {
+		p.Memos.all[0].drop()
 	}
 	p.shedSegments(0)
 	p.Rooms.shedAll()

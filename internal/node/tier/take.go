@@ -185,6 +185,7 @@ func (p *Pool) fit(s *slab, rank uint32, size int64) (*slab, error) {
 		}
 		return nil, err
 	}
+	p.Memos.shed()
 	return s, nil
 }
 

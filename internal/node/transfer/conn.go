@@ -44,6 +44,7 @@ const (
 	opIndex
 	opRead
 	opReadPart // the body is a question of package part
+	opReadMemo // the body is a pb.MemoKey
 )
 
 // Replies.

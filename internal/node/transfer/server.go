@@ -99,6 +99,8 @@ func (s *session) answer(ctx context.Context, f frame) error {
 		return s.push(ctx, f)
 	case f.Kind == opReadPart:
 		return s.part(ctx, f)
+	case f.Kind == opReadMemo:
+		return s.memo(f)
 	case f.Length > 0:
 		return errMalformed
 	case f.Kind == opStream:

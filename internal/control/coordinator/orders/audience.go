@@ -14,6 +14,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/recall"
 	"halyard.example/kedge/internal/control/coordinator/restores"
 	"halyard.example/kedge/internal/control/coordinator/roles"
 	"halyard.example/kedge/internal/control/coordinator/runs"
@@ -42,6 +43,7 @@ type Sender struct {
 	attempts  *attempts.Attempts
 	restores  *restores.Restores
 	collector *collect.Collector
+	recaller  *recall.Recaller
 
 	shared  *sharedOrders
 	grounds grounds
@@ -52,11 +54,11 @@ type Sender struct {
 // New returns the Sender of a new leader.
 func New(
 	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *confirm.Confirmer,
-	ru *runs.Runs, ts *tasks.Tasks, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector,
+	ru *runs.Runs, ts *tasks.Tasks, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector, re *recall.Recaller,
 ) *Sender {
 	return &Sender{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, confirmer: wi,
-		runs: ru, tasks: ts, attempts: at, restores: rs, collector: co,
+		runs: ru, tasks: ts, attempts: at, restores: rs, collector: co, recaller: re,
 	}
 }
 

@@ -34,6 +34,7 @@ func (se *Sender) shareOrders() *sharedOrders {
 	saved := se.runs.SavedJob()
 	orders.PastDisk, orders.RoomComes = se.collector.PastDisk(), se.collector.RoomComes()
 	orders.Exam = se.exam
+	orders.Memos = se.recaller.Orders()
 	orders.Cached = se.collector.CachedCall()
 	orders.StoreFails = se.term.StoreError() != ""
 	if newest := se.runs.NewestSaved(); len(newest.GetBundles()) > 0 {
@@ -95,6 +96,7 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fl
 	}
 	orders.Lossy, orders.Home, orders.Exam = se.roles.AnyLossy(), fleet.Receiver(n), each.Exam
 	orders.Cached, orders.Keeper = each.Cached, n.Keeper()
+	orders.Memos, orders.MemoFetches = each.Memos, se.recaller.Fetches(n)
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
 	for _, p := range se.roles.Partners(n) {
 		if p.Live() {

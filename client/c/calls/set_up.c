@@ -1,0 +1,92 @@
+/* The loop of a remembered set-up, and the fields that the program names in it. */
+#include "loop.h"
+
+enum { MOST_SET_UPS = 16 };
+
+static int begin_memos(kedge_t *k) {
+  if (k->memos) return KEDGE_OK;
+  if (!(k->memos = calloc(1, sizeof *k->memos))) return kdg_fail_errno(k, "begin the set-up");
+  k->memos->stamps = kdg_read_stamps();
+  return KEDGE_OK;
+}
+
+/* What the program may know of the job's state, and so what its set-up may depend on besides its key. */
+static void describe_state(const kedge_t *k, unsigned flags, char state[REASON_BYTES]) {
+  const struct progress *p = k->progress;
+  if (flags & KEDGE_ANY_STEP) strcpy(state, "of any step");
+  else if (kdg_tally(k).calls) snprintf(state, REASON_BYTES, "of launch %llu", (unsigned long long)k->memos->stamps.launch);
+  else if (p->told || p->started) snprintf(state, REASON_BYTES, "of checkpoint %lld", (long long)p->chosen.id);
+  else strcpy(state, "unknown");
+}
+
+static int begin_set_up(kedge_t *k, const char *key, unsigned flags) {
+  struct memos *m = k->memos;
+  char state[REASON_BYTES];
+  *m->note = 0;
+  describe_state(k, flags, state);
+  bool wanted = m->stamps.launch && m->begun < MOST_SET_UPS;
+  char *purpose = wanted ? kdg_purpose(k, key, state) : NULL;
+  int code = wanted ? kdg_recall(k, purpose) : KEDGE_NONE;
+  if (code == KEDGE_NONE) {
+    m->computed = true, m->maker = m->stamps.launch;
+    if (!wanted) snprintf(m->note, sizeof m->note, "the set-up is not remembered: %s", m->stamps.launch ? "a run can have 16 at most" : "that needs `kedge run`");
+    kdg_begin_draft(k, purpose);
+  }
+  free(purpose);
+  if (code < 0) return k->broken = code; /* the ranks are no longer in step */
+  m->begun++;
+  k->fields->turn = code ? REMEMBERING : RECALLING;
+  return KEDGE_OK;
+}
+
+int kdg_end_set_up(kedge_t *k) {
+  struct fields *f = k->fields;
+  if (f->turn == REMEMBERING) kdg_end_draft(k, !f->failure);
+  kdg_note_set_up(f->turn == RECALLING, k->memos->note);
+  kdg_end_recall(k);
+  int code = f->failure ? kdg_fail_loop(k, KEDGE_OK) : kdg_fail(k, KEDGE_OK, "%s", k->memos->note);
+  f->turn = NO_TURN, f->failure = KEDGE_OK;
+  return code;
+}
+
+int kedge_setting_up(kedge_t *k, const char *key, unsigned flags, int *result) {
+  int code = kdg_have_fields(k);
+  bool ending = !code && kdg_is_setting_up(k);
+  if (ending) code = kdg_end_set_up(k);
+  if (!code && !ending) code = kdg_check_no_loop(k, "kedge_setting_up");
+  if (!code && (flags & ~(unsigned)KEDGE_ANY_STEP)) code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_ANY_STEP or 0", flags);
+  if (!code && !ending) code = begin_memos(k);
+  if (!code && !ending) code = begin_set_up(k, key ? key : "", flags);
+  bool looping = !code && !ending;
+  if (result) *result = looping ? KEDGE_EINVAL : code; /* for a program that leaves the loop */
+  return looping;
+}
+
+const struct items *kdg_recalled(const kedge_t *k) { return k && k->fields && k->fields->turn == RECALLING ? &k->memos->list : NULL; }
+
+int kdg_find_recalled(kedge_t *k, const char *name, const struct item **field) {
+  if ((*field = kdg_find(&k->memos->list, name))) return KEDGE_OK;
+  return kdg_fail(k, KEDGE_EMISMATCH, "rank %d remembered no field \"%.255s\" of its set-up; name the same fields whether it is computed or recalled", k->rank, name);
+}
+
+static int recall_field(kedge_t *k, const char *name, const struct description *d, const struct strided *memory) {
+  const struct item *found;
+  int code = kdg_find_recalled(k, name, &found);
+  if (code) return code;
+  struct item own = {.name = (char *)name, .text = d->length ? (char *)d->text : NULL, .bytes = memory->bytes};
+  if (kdg_check_meaning(k, &own, found))
+    return kdg_fail(k, KEDGE_EMISMATCH, "field \"%s\" of rank %d has another type or shape than it was remembered with; "
+                    "remember its sizes too, and put all that the set-up depends on in its key", name, k->rank);
+  kdg_scatter(VALUES, memory, 0, memory->bytes, k->memos->recalled.base + found->offset);
+  kdg_scatter(ZEROS, memory, 0, memory->bytes, k->memos->recalled.base + found->offset);
+  return KEDGE_OK;
+}
+
+int kdg_set_up_field(kedge_t *k, const char *name, const struct description *d, const struct strided *memory) {
+  if (k->fields->turn == RECALLING) return recall_field(k, name, d, memory);
+  if (!kdg_is_name(name, MAX_NAME)) return kdg_fail(k, KEDGE_EINVAL, "a field's name must be 1 to %d bytes of UTF-8, without control characters", MAX_NAME);
+  if (kdg_find(&k->memos->list, name)) return kdg_fail(k, KEDGE_EINVAL, "field \"%s\" is named twice; give each array a name of its own", name);
+  if (!kdg_add(&k->memos->list, name)) return kdg_fail_errno(k, "list the field");
+  kdg_draft_field(k, name, d->text, memory);
+  return KEDGE_OK;
+}
