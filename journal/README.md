@@ -145,6 +145,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A restore is a pipeline](restore.md) | Stands |
 | [Only the leader says what a restore would take](the-leader-marks-the-choice.md) | Stands |
 | [Reading ahead](reading-ahead.md) | Stands |
+| [Remembered set-up](remembered-set-up.md) | Stands |
 | [A cache of the newest durable checkpoint](a-cache-of-the-durable-checkpoint.md) | Stands |
 | [A newer checkpoint that comes back](newer-checkpoints-that-come-back.md) | Stands |
 | [Remembering what a run passed over](passing-over.md) | Stands |

@@ -103,6 +103,7 @@ struct kedge {
   bool huge_pages;
   int64_t max_stall, required_timeout;
   uint64_t rehearsed; /* how many checkpoint calls a rehearsal keeps, or 0 */
+  bool crashes;       /* the rehearsal has this launch crash after those */
   uint64_t replaces; /* the newest checkpoint that KEDGE_REPLACE lets this run push out, or 0 */
 
   /* Each of these is defined only in its own directory. */

@@ -126,7 +126,8 @@ static int set_replaces(kedge_t *k) {
 
 int kdg_configure(kedge_t *k, const kedge_options_t *o) {
   const char *job = setting(o->job, "KEDGE_JOB"), *run = setting(o->run, "KEDGE_RUN");
-  int rehearsed = env_number("KEDGE_REHEARSAL_CALLS");
+  k->crashes = kdg_env("KEDGE_REHEARSAL_CRASH_AFTER") && env_number("KEDGE_LAUNCH") == 1;
+  int rehearsed = env_number(k->crashes ? "KEDGE_REHEARSAL_CRASH_AFTER" : "KEDGE_REHEARSAL_CALLS");
   k->rank = o->rank, k->size = o->size, k->rehearsed = rehearsed > 0 ? (uint64_t)rehearsed : 0;
   if (o->size && (o->rank < 0 || o->rank >= o->size))
     return kdg_fail(k, KEDGE_EINVAL, "there is no rank %d among %d; ranks count from 0", o->rank, o->size);

@@ -8,11 +8,19 @@ static bool ends_by(const char *way) {
   return asked && !strcmp(asked, way);
 }
 
+static void crash_at_word(const char *cue) {
+  char word[PATH_MAX];
+  snprintf(word, sizeof word, "%s.go", cue);
+  while (access(word, F_OK)) usleep(20000);
+  kill(getpid(), SIGKILL);
+}
+
 /* The rehearsal sees the file, and ends the job. Where it compares the outputs' lengths, it first waits for each rank's line. */
 static void await_end(const kedge_t *k, void flush(void)) {
-  const char *cue = kdg_env("KEDGE_REHEARSAL_CUE");
+  const char *cue = kdg_env(k->crashes ? "KEDGE_REHEARSAL_CRASH_CUE" : "KEDGE_REHEARSAL_CUE");
   int fd = cue ? open(cue, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600) : -1;
   if (fd < 0) return;
+  if (k->crashes) crash_at_word(cue);
   if (flush && ends_by("flush")) flush(), fflush(NULL), dprintf(fd, "%d\n", k->size);
   close(fd);
   for (;;) pause();
@@ -40,6 +48,6 @@ unsigned kdg_rehearse(kedge_t *k, void flush(void)) {
 void kdg_note_set_up(bool recalled, const char *note) {
   const char *path = kdg_env("KEDGE_REHEARSAL_SET_UPS");
   int fd = path ? open(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600) : -1;
-  if (fd >= 0) dprintf(fd, "%s %s\n", recalled ? "recalled" : "computed", note);
+  if (fd >= 0) dprintf(fd, "%s %s %s\n", kdg_env("KEDGE_LAUNCH") ? kdg_env("KEDGE_LAUNCH") : "1", recalled ? "recalled" : "computed", note);
   kdg_close(&fd);
 }

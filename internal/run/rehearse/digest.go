@@ -74,7 +74,7 @@ func durable(ctx context.Context, location string) (all []*pb.CheckpointInfo, er
 }
 
 // noteResume records where a killed job will go on.
-func (r *rehearsal) noteResume(ctx context.Context, location string, t *take, kept int) error {
+func (r *rehearsal) noteResume(ctx context.Context, location string, t *take, kept int, fault string) error {
 	all, err := durable(ctx, location)
 	if err != nil {
 		return err
@@ -99,7 +99,7 @@ func (r *rehearsal) noteResume(ctx context.Context, location string, t *take, ke
 	if t.atKill, err = r.written(r.work); err != nil {
 		return err
 	}
-	r.Say(fmt.Sprintf("killed a node; resuming from step %d", t.from))
+	r.Say(fmt.Sprintf("%s; resuming from step %d", fault, t.from))
 	return nil
 }
 

@@ -118,7 +118,7 @@ func Run(ctx context.Context, c Config) (Verdict, error) {
 	}
 	r.Say(f.Error())
 	// A watched program restores itself, at a moment that Kedge does not know.
-	if f.verdict == BadRestart && len(r.Watch.Restart) == 0 {
+	if f.verdict == BadRestart && len(r.Watch.Restart) == 0 && r.killed != nil {
 		r.nameForgotten(ctx, r.killed, time.Since(began))
 	}
 	r.Say("each run's files and log are in " + r.dir)
@@ -197,6 +197,9 @@ func (r *rehearsal) judge(ctx context.Context) error {
 			return found(Unproven, "%s", why)
 		}
 		r.Say(fmt.Sprintf("a resume from step %d agrees too", resumed.from))
+	}
+	if err := r.tryRecall(ctx, whole, kills[0]); err != nil {
+		return err
 	}
 	return cmp.Or(r.tryStart(ctx, whole), verdict)
 }

@@ -44,6 +44,7 @@ type take struct {
 	written     []string
 	changed     map[string]time.Time // when each of those last was
 	protected   []string             // outputs that the program has named to Kedge
+	setUps      setUps
 	resume
 }
 
@@ -78,6 +79,8 @@ type leg struct {
 	end   string // with held: feint, flush, or "" for neither
 	ranks int    // 0: the job's own number
 	env   []string
+	// crashAfter has the ranks of its first launch crash after so many checkpoints. The other fields are then for the relaunch.
+	crashAfter int
 }
 
 // venue is the nodes and the store of one take.
@@ -101,6 +104,9 @@ func (r *rehearsal) take(ctx context.Context, name string, legs ...leg) (*take, 
 	}
 	if len(legs) > 1 {
 		extent = fmt.Sprintf("with a node killed just before checkpoint %d", legs[0].kept+1)
+	}
+	if legs[0].crashAfter > 0 {
+		extent = fmt.Sprintf("with a crash just before checkpoint %d, and a relaunch", legs[0].crashAfter+1)
 	}
 	if legs[0].end == feint {
 		extent = fmt.Sprintf("with a node killed before checkpoint %d is saved", legs[0].kept+1)
@@ -199,14 +205,31 @@ func (r *rehearsal) launch(ctx context.Context, cmd *exec.Cmd, logPath string, c
 func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bool) (err error) {
 	cue := fmt.Sprint(t.dir, ".cue-", t.resumed)
 	defer os.Remove(cue)
+	crashCue := t.dir + ".cue-crash"
+	defer os.Remove(crashCue)
+	defer os.Remove(crashCue + ".go")
+	defer os.Remove(t.setUpsFile())
+	l.env = append(slices.Clip(l.env), "KEDGE_REHEARSAL_SET_UPS="+t.setUpsFile())
+	if l.crashAfter > 0 {
+		l.env = append(l.env, fmt.Sprint("KEDGE_REHEARSAL_CRASH_AFTER=", l.crashAfter), "KEDGE_REHEARSAL_CRASH_CUE="+crashCue)
+	}
 	cmd := r.command(v, l, cue)
 	if !kill {
 		v.kill = nil
 	}
-	if t.stopped, err = r.launch(ctx, cmd, t.log, func() bool { return l.cued(cue) }, v.kill); err != nil {
-		return err
+	var uncrashed error
+	cued := func() bool {
+		uncrashed = r.crashAtCue(ctx, v, t, l, crashCue)
+		return uncrashed != nil || l.cued(cue)
 	}
-	t.flushed = allFlushed(cue)
+	if t.stopped, err = r.launch(ctx, cmd, t.log, cued, v.kill); err != nil || uncrashed != nil {
+		return cmp.Or(err, uncrashed)
+	}
+	t.flushed, t.setUps = allFlushed(cue), t.readSetUps()
+	if failure := judgeCrash(t, cmd.ProcessState.ExitCode()); l.crashAfter > 0 && failure != nil {
+		r.showTail(t.log, t.logged)
+		return failure
+	}
 	switch status := cmd.ProcessState.ExitCode(); {
 	case t.stopped && kill:
 		if err := v.wipe(ctx); err != nil {
@@ -215,7 +238,7 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 			t.begunAgain, t.logged = true, len(lines(t.log))
 			return nil
 		}
-		return r.noteResume(ctx, v.store, t, l.kept)
+		return r.noteResume(ctx, v.store, t, l.kept, "killed a node")
 	case t.stopped || status == 0 && !kill:
 		return nil
 	case status == 0:
@@ -284,8 +307,10 @@ func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
 	for i := range final {
 		final[i] = fmt.Sprint(i + 1)
 	}
-	argv := slices.Concat([]string{r.kedge, "run", "--max-failures=1", "--no-retry=" + strings.Join(final, ","), fmt.Sprint("--ranks=", ranks),
-		fmt.Sprint("--launcher=", r.Launcher)}, r.Watch.Flags(), v.flags)
+	argv := slices.Concat([]string{r.kedge, "run", "--max-failures=1", fmt.Sprint("--ranks=", ranks), fmt.Sprint("--launcher=", r.Launcher)}, r.Watch.Flags(), v.flags)
+	if l.crashAfter == 0 { // a crash that follows a save is not one of --max-failures
+		argv = append(argv, "--no-retry="+strings.Join(final, ","))
+	}
 	argv = append(argv, "--")
 	for _, arg := range job {
 		argv = append(argv, r.moved(arg))

@@ -4,6 +4,7 @@
  *   STEPS      where the job ends; 6 by default      KEY, KB   the set-up's key, and the size of its weights
  *   HOLD       a step after whose save it waits while the file "hold" exists. It makes "held-LAUNCH-RANK", and rank 0 crashes if "crash" appears
  *   DATED      the set-up follows the restore, and depends on the step: "step" says nothing of that, and "key" has the step's tens in its key
+ *              With "unused" it follows the restore, and does not depend on the step
  *   FORGETFUL  the set-up has a result that it does not name */
 #include <kedge.h>
 #include <stdio.h>
@@ -68,6 +69,7 @@ int main(void) {
   check(kedge_restore(k, &info));
   snprintf(key, sizeof key, "%lld", (long long)info.step / 10);
   if (!strcmp(text("DATED"), "step")) set_up("", 0, info.step);
+  if (!strcmp(text("DATED"), "unused")) set_up("", 0, 0);
   if (!strcmp(text("DATED"), "key")) set_up(key, KEDGE_ANY_STEP, info.step / 10);
   for (int64_t step = info.step;; step++) {
     if (step >= number("HOLD", -1) && number("HOLD", -1) >= 0) hold();

@@ -1,0 +1,11 @@
+# A relaunch repeats the model's set-up
+
+After every fault, a model read its mesh and computed its weights again, which was four fifths of what resuming cost. [Remembered set-up](../remembered-set-up.md) has the design that ends that.
+
+These scripts in `test/e2e/set-up` guard it:
+
+- `relaunch-recalls`: after a crash and after a lost node, all ranks recall, and the result is that of an unbroken run.
+- `never-stale`: another key on one rank, another binary, other arguments, and a set-up that depends on the restored step.
+- `script-with-several-inputs`: one model on two inputs, with the same arguments and key.
+- `dropped`: a second crash, a rollback, and `kedge relaunch`.
+- `rehearsal-recalls`: the three verdicts of a rehearsal.
