@@ -179,6 +179,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | Entry | Status |
 |---|---|
 | [Relaunching a job](launch.md) | Stands |
+| [Legs, for workflow tools](legs.md) | Stands |
 | [Evicting bad nodes by experiment](bad-nodes.md) | Stands |
 | [Going on with fewer nodes](fewer-nodes.md) | Stands |
 | [Ending all that a launch has started](leftovers.md) | Stands |

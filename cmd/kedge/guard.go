@@ -14,16 +14,19 @@ import (
 
 // `kedge run` starts this on other nodes of its Slurm job.
 func init() {
-	root.AddCommand(&cobra.Command{
+	var retried bool
+	cmd := &cobra.Command{
 		Use: "guard NODE STORE ENSEMBLE", Hidden: true, Args: cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			signals := make(chan os.Signal, 1)
 			signal.Notify(signals, agent.Endings...)
-			return slurm.Guard(context.WithoutCancel(cmd.Context()), args[0], cmd.InOrStdin(), signals, func(ctx context.Context) {
+			return slurm.Guard(context.WithoutCancel(cmd.Context()), args[0], retried, cmd.InOrStdin(), signals, func(ctx context.Context) {
 				if args[1] != "" {
 					run.DrainGuarded(ctx, args[1], args[2])
 				}
 			})
 		},
-	})
+	}
+	cmd.Flags().BoolVar(&retried, "retried", false, "a workflow tool submits the job again")
+	root.AddCommand(cmd)
 }

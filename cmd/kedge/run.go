@@ -20,6 +20,7 @@ import (
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/ops/console"
 	"halyard.example/kedge/internal/run"
+	"halyard.example/kedge/internal/run/legs"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -28,7 +29,9 @@ func init() { root.AddCommand(runCommand()) }
 type runOptions struct {
 	run.Config
 	hosts, hostfile, shell, network, agentLog, deadline string
+	leg, firstLeg                                       string
 	agentFlags                                          []string
+	typedLeg                                            bool // even if it is empty, as from a variable that is not set
 	typedStore, typedDir                                bool // on the command line, and not by a setting
 }
 
@@ -43,7 +46,7 @@ COMMAND is mpirun, mpiexec or srun with its arguments, or a program to start onc
 for each rank, or a script that starts its ranks with "kedge launch". Unless agents
 already serve the store, it starts them: on --hosts, in the Slurm or PBS job, or else on this machine.
 
-On "kedge halt", SIGTERM, SIGINT, SIGHUP or SIGUSR1, or as the deadline nears, the job is
+On "kedge halt", SIGTERM, SIGINT, SIGHUP, SIGUSR1 or SIGXCPU, or as the deadline nears, the job is
 advised to take a last checkpoint and exit. A second signal ends the job at once,
 and a third gives up the drain.
 
@@ -61,7 +64,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 		Args: func(cmd *cobra.Command, _ []string) error {
 			process.LeaveOuterLaunch()
 			o.typedStore, o.typedDir = cmd.Flags().Changed("store"), cmd.Flags().Changed("dir")
-			o.TypedClean = cmd.Flags().Changed("clean")
+			o.TypedClean, o.typedLeg = cmd.Flags().Changed("clean"), cmd.Flags().Changed("leg")
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd.Context(), args) },
@@ -90,6 +93,8 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.StringVar(&o.network, "network", "", "the network for their copies: an interface, a pattern such as 'hsn*', or a subnet (default the fastest)")
 	f.StringVar(&o.agentLog, "agent-log", "", "append those agents' logs to this file")
 	f.StringVar(&o.deadline, "deadline", "", "have the last checkpoint durable by then: 11h30m, or 2030-01-31T18:00 (default: the end of the Slurm job)")
+	f.StringVar(&o.leg, "leg", "", "for a workflow tool: run this part of the job, a number or a span such as 2030-01..2030-02, if the one before it has finished")
+	f.StringVar(&o.firstLeg, "first-leg", "", "the number or the start of the leg that needs none before it (default 1)")
 	f.BoolVar(&o.Requeue, "requeue", false, "requeue the Slurm job when it runs out of time or nodes")
 	f.BoolVar(&o.Chain, "chain", false, "submit a Slurm job that takes over from this one, and --requeue if that does not start in time")
 	f.DurationVar(&o.ChainAhead, "chain-ahead", 0, "how long before this job's stop another may take over (default: a tenth of the allocation)")
@@ -127,7 +132,7 @@ func (o *runOptions) run(ctx context.Context, command []string) error {
 		o.AgentLog = log
 	}
 	signals := make(chan os.Signal, 3)
-	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGUSR1)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGXCPU)
 	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
 		signal.Notify(signals, syscall.SIGHUP)
 	}
@@ -180,6 +185,11 @@ func (o *runOptions) parse() (err error) {
 	}
 	if o.network != "" {
 		o.AgentFlags = append(o.AgentFlags, "--network", o.network)
+	}
+	if o.typedLeg || o.leg != "" {
+		if o.Leg, err = legs.Parse(o.leg, o.firstLeg); err != nil {
+			return err
+		}
 	}
 	if o.deadline != "" {
 		o.Deadline, err = run.ParseDeadline(o.deadline, time.Now())

@@ -25,17 +25,21 @@ func (c *Config) postAside(ctx context.Context, state, reason string) {
 
 // withJobsStore does nothing for an errand. An error has nowhere to go, since the job's log has the cause already.
 func (c *Config) withJobsStore(ctx context.Context, work func(context.Context, store.Store) error) {
-	location := c.Store
-	if c.LocalDir != "" {
-		cluster, err := local.Open(c.LocalDir)
-		if err != nil {
-			return
-		}
-		location = cluster.Store()
-	}
-	if location != "" && !c.isErrand() {
+	if location, _ := jobsStore(c); location != "" && !c.isErrand() {
 		_ = withStore(ctx, location, waits.PostTimeout, work)
 	}
+}
+
+// jobsStore is Store, also before the site has been opened.
+func jobsStore(c *Config) (string, error) {
+	if c.LocalDir == "" {
+		return c.Store, nil
+	}
+	cluster, err := local.Open(c.LocalDir)
+	if err != nil {
+		return "", err
+	}
+	return cluster.Store(), nil
 }
 
 // startingWord keeps saying that the job is starting, so that it shows if this process is killed.

@@ -50,6 +50,9 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 			return firststart.RecordStop(ctx, st, rankenv.LaunchPrefix+r.name)
 		})
 	}
+	if err == nil {
+		r.leg.end(ctx, r, &result)
+	}
 	r.lookForHalt(ctx, &result)
 	if !result.Ousted && !errors.Is(context.Cause(ctx), errReplaced) && (h.Launches > 0 || r.waited || h.Last.GetFork() != "") {
 		last := lastPost(result, err, r.last, s)

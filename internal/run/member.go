@@ -146,7 +146,11 @@ func (c *Config) ownSpares() int {
 func (c *Config) mark(ctx context.Context) (mark string, err error) {
 	err = withStore(ctx, c.Store, placeLimit, func(ctx context.Context, st store.Store) error {
 		entry, err := ledger.Read(ctx, st)
-		mark = ensemble.Digest(c.Command, entry.GetIdentity(), entry.GetRun(), entry.GetFloor(), entry.GetResetAt())
+		command := c.Command
+		if c.Leg.IsSet() {
+			command = append([]string{c.Leg.String()}, command...)
+		}
+		mark = ensemble.Digest(command, entry.GetIdentity(), entry.GetRun(), entry.GetFloor(), entry.GetResetAt())
 		return err
 	})
 	return mark, err

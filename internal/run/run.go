@@ -29,6 +29,7 @@ import (
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/run/legs"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -49,6 +50,7 @@ type Config struct {
 	Spares    int
 	Sizes     []int // the numbers of ranks that the program can run on; none: it keeps its own
 	Ensemble  Ensemble
+	Leg       legs.Request     // the part of the job that a workflow tool asks for
 	Rehearsal bool             // which must not leave this machine by a remote shell
 	Watch     watched.Patterns // the files of a program that does not call Kedge
 	Outputs   outputs.Owner    // of the finished outputs, if the job has been moved or copied
@@ -127,7 +129,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	debug.SetMaxThreads(math.MaxInt32)
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	r := &runner{Config: c, wake: make(chan struct{}, 1), abort: abort}
+	r := &runner{Config: c, wake: make(chan struct{}, 1), abort: abort, leg: leg{Request: c.Leg}}
 	r.hook = newHook(&c, r.emit)
 	defer r.hook.Close()
 	saving, ended := context.WithCancel(ctx)
@@ -195,7 +197,7 @@ func (c *Config) identify() (err error) {
 }
 
 func (c *Config) complete() (err error) {
-	if err := c.identify(); err != nil {
+	if err := cmp.Or(c.identify(), checkLeg(c)); err != nil {
 		return err
 	}
 	switch {

@@ -43,6 +43,8 @@ type runner struct {
 	starting startingWord
 	posted   bool // the notice tells how it has ended
 
+	leg leg
+
 	launched bool
 	starved  bool // the job has waited out NodeWait, so its drain does not wait for nodes again
 
@@ -69,6 +71,9 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	r.started, r.watches = time.Now(), r.watching()
 	r.name = strings.ToLower(rand.Text()[:10])
 	r.launches = rankenv.LaunchPrefix + r.name
+	if result, err := r.leg.begin(ctx, r); result != nil || err != nil {
+		return *cmp.Or(result, &Result{}), err
+	}
 	if r.TakeOver {
 		if err := r.findPredecessor(ctx); err != nil {
 			return Result{}, err
@@ -362,7 +367,9 @@ func answerTo(ctx context.Context, store string, command *pb.Command) (*pb.Answe
 
 // carryOut is ask, for the supervisor.
 func (r *runner) carryOut(ctx context.Context, command *pb.Command) *supervisor.Exit {
-	if err := ask(ctx, r.Store, command); err != nil {
+	if err := r.leg.allows(command); err != nil {
+		return &supervisor.Exit{Failure: err.Error()}
+	} else if err := ask(ctx, r.Store, command); err != nil {
 		return &supervisor.Exit{Failure: err.Error()}
 	}
 	return &supervisor.Exit{}
@@ -409,7 +416,8 @@ func (r *runner) countSignals(ctx context.Context) {
 			return
 		case s := <-r.Signals:
 			n := len(r.signalsSoFar()) + 1
-			if s == syscall.SIGHUP && n > 1 { // one hang-up brings several, and nobody is there to insist
+			comesAgain := s == syscall.SIGHUP || s == syscall.SIGXCPU // one hang-up or time limit brings several, and nobody is there to insist
+			if comesAgain && n > 1 {
 				continue
 			} else if n == 3 {
 				r.abort(fmt.Errorf("ended by a third signal (%v); the newest checkpoint may not be durable", s))

@@ -37,7 +37,7 @@ func (d *directory) asOwner(ctx context.Context, key string, check func(key stri
 var topDirs = []string{"log", "lease", "reserve", "checkpoints"}
 
 // topSigns are the other names there that change what Kedge does, and that a store may lack.
-var topSigns = []string{"identity.pem", "unheard-pins", ".kedge-input", ".kedge-stopped"}
+var topSigns = []string{"identity.pem", "legs", "unheard-pins", ".kedge-input", ".kedge-stopped"}
 
 func (d *directory) checkClosed(key string, aliases ...int) error {
 	path, err := filepath.EvalSymlinks(d.path(key))

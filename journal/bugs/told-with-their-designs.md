@@ -15,3 +15,5 @@ Models found or foresaw these while they built and tried a new design, so the ac
 | `fortran-buffer-loses-rows`, `fortran-hides-full-disk` | A checkpoint is saved though gfortran has not written the rows before it. | The same |
 | `pin-dies-with-its-node` | A pin succeeds, its node is lost, and nothing reports it as missed. | [Owed pins](../owed-pins.md) |
 | `files-after-labelled-output` | `--after` refuses an ID that a launcher has labelled with its rank. | [`kedge files --after`](../files-after.md) |
+| `legs`, `cylc`, `ecflow` | A workflow tool's part of a job runs out of its turn, or does not resume at a retry. | [Legs](../legs.md) |
+| `lost-first-node-is-the-tools` | Kedge requeues a job that a workflow tool also submits again. | The same |

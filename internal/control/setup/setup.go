@@ -18,7 +18,7 @@ import (
 )
 
 // ownName matches every name that Kedge gives to something at the top of a store. A purge of files leaves the directories.
-var ownName = regexp.MustCompile(`^((certificate|credentials|identity)\.pem|checkpoints|checkpoints-apart|\.kedge-input|job|lease|log|notice|notice-aside|outputs-[0-9a-f]{16}|reserve|\.kedge-stopped|unheard-pins)/?$`)
+var ownName = regexp.MustCompile(`^((certificate|credentials|identity)\.pem|checkpoints|checkpoints-apart|\.kedge-input|job|lease|legs|log|notice|notice-aside|outputs-[0-9a-f]{16}|reserve|\.kedge-stopped|unheard-pins)/?$`)
 
 // ErrUsed is in the error of an Init that has found a store, or what is left of one.
 var ErrUsed = errors.New("nothing was changed")

@@ -18,6 +18,7 @@ import (
 type Request struct {
 	Self    *Self
 	Requeue bool
+	Retried bool // by a workflow tool, so Kedge must never requeue it
 
 	DrainedStore string // to which the guards drain if this node dies; empty if the next allocation has the same nodes
 	Ensemble     string // the place of the members that they drain too

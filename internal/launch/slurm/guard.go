@@ -20,7 +20,8 @@ const lastBeat = "end"
 // Silence alone may be a stalled srun, or the guard's own node cut off.
 // It first calls drain, since the next allocation may have other nodes.
 // Nobody may be left to replace it, so a signal ends it only if Slurm is ending the allocation.
-func Guard(ctx context.Context, first string, beats io.Reader, signals <-chan os.Signal, drain func(context.Context)) error {
+// A job that a workflow tool retries is cancelled instead.
+func Guard(ctx context.Context, first string, retried bool, beats io.Reader, signals <-chan os.Signal, drain func(context.Context)) error {
 	standing, leave := context.WithCancel(ctx)
 	defer leave()
 	done := make(chan error, 1)
@@ -28,6 +29,9 @@ func Guard(ctx context.Context, first string, beats io.Reader, signals <-chan os
 		done <- guardFor(standing, first, beats, waits.GuardSilence, func(ctx context.Context) error {
 			beforeLimit(ctx, drain)
 			if job, err := askStanding(ctx); err != nil || job.requeued || job.ended { // as it may be by now
+				return err
+			} else if retried {
+				_, err = command(ctx, "scancel", jobID())
 				return err
 			}
 			return vacate(ctx)
@@ -49,7 +53,9 @@ func Guard(ctx context.Context, first string, beats io.Reader, signals <-chan os
 			return nil
 		}
 		// Slurm kills this step after its KillWait, so the requeue comes first.
-		err = requeueWith(ctx, 0, Patience{Limit: waits.StillLimit})
+		if !retried {
+			err = requeueWith(ctx, 0, Patience{Limit: waits.StillLimit})
+		}
 		drain(ctx)
 		return err
 	}

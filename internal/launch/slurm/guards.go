@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -50,7 +51,9 @@ func (a *Allocation) guard(r Request, hosts []string) (release func()) {
 			}
 			usable := slices.MaxFunc(groups, func(a, b []string) int { return len(a) - len(b) }) // a step serves one component
 			squad, began := &squad{posts: spread(usable, most), news: make(chan struct{}, 1)}, time.Now()
-			steps.Go(func() { squad.stand(ctx, a, r.Kedge, "guard", "--", first, r.DrainedStore, r.Ensemble) })
+			steps.Go(func() {
+				squad.stand(ctx, a, r.Kedge, "guard", "--retried="+strconv.FormatBool(r.Retried), "--", first, r.DrainedStore, r.Ensemble)
+			})
 			for ctx.Err() == nil && !squad.isThin(a.tracker.Removed(), usable, most) {
 				select {
 				case <-ctx.Done():

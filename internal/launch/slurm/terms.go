@@ -16,7 +16,7 @@ import (
 // doubts returns what the user should know of how the job was submitted, before a fault shows it.
 func doubts(ctx context.Context, job standing, r Request) (all []string) {
 	several := len(job.hosts) > 1
-	needsRequeue := r.Requeue || several // as the guards do
+	needsRequeue := (r.Requeue || several) && !r.Retried // as the guards do
 	switch {
 	case !job.listed:
 		return []string{"Slurm does not list this job, so its time limit is not known yet; --deadline can give one"}

@@ -1,0 +1,118 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/jobstate"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/legs"
+	"halyard.example/kedge/internal/store"
+)
+
+// leg is what a runner does for a workflow tool. With no such tool, each of its steps does nothing.
+type leg struct {
+	legs.Request
+	place legs.Place
+}
+
+// checkLeg drops the leg of an errand, and that of a rehearsal, whose store lacks the earlier ones.
+func checkLeg(c *Config) error {
+	if c.isErrand() || c.Rehearsal {
+		c.Leg = legs.Request{}
+	}
+	if submitsItself := c.Requeue || c.Chain || c.TakeOver; submitsItself && c.Leg.IsSet() {
+		return errcode.New(errcode.Invalid, "with --leg, the workflow tool submits the job and tries it again; leave out --requeue, --chain and --take-over, also from your settings")
+	}
+	return nil
+}
+
+// begin comes before any agent is started. It returns a result if there is nothing to run.
+func (l *leg) begin(ctx context.Context, r *runner) (result *Result, err error) {
+	if !l.IsSet() {
+		return result, nil
+	}
+	job := r.Config
+	if job.Store, err = jobsStore(&job); err != nil {
+		return nil, err
+	}
+	// A tool gives a try up at its signal, and may start the next while that one still takes its last checkpoint, or finishes.
+	for began, told := time.Now(), false; ; told = true {
+		err := withStore(ctx, job.Store, timing.StoreWork, func(ctx context.Context, st store.Store) (err error) {
+			l.place, err = legs.Admit(ctx, st, l.Request)
+			return err
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case l.place.Done:
+			return l.confirm(ctx, &job)
+		case len(r.signalsSoFar()) > 0:
+			return &Result{Outcome: Stopped, Reason: "got a signal before the first launch"}, nil
+		case time.Since(began) > r.NodeWait || !isSupervised(ctx, &job):
+			return result, nil
+		case !told:
+			r.emit(Event{Kind: "wait", Text: "waiting for the last try of this job to end"})
+		}
+		rpc.Sleep(ctx, waits.LookEvery)
+	}
+}
+
+// isSupervised reports whether another `kedge run` is known to have the job.
+func isSupervised(ctx context.Context, c *Config) bool {
+	n, _ := c.lastNotice(ctx, timing.StoreRead) // the start reads it again
+	unended := n.GetState() == jobstate.Running || n.GetState() == jobstate.Waiting
+	return unended && peek(ctx, c.Store).GetSupervised()
+}
+
+// confirm is the answer to a tool that has missed the end of a leg.
+func (l *leg) confirm(ctx context.Context, c *Config) (*Result, error) {
+	if whole, err := c.storeIsWhole(ctx); err != nil {
+		return nil, err
+	} else if !whole {
+		return nil, errcode.New(errcode.Lost, "leg %v has finished, but the store now lacks the job's last checkpoint or a pin; `kedge list` shows which, and `kedge verify` can mend it from the nodes", l.Span)
+	}
+	return &Result{Outcome: Finished, Reason: fmt.Sprintf("NOTHING WAS RUN: leg %v has already finished, at step %d", l.Span, l.place.Last.Step)}, nil
+}
+
+// allows refuses to fall back into an earlier leg, whose steps this one's command would compute with the wrong input.
+func (l *leg) allows(rollback *pb.Command) error {
+	if rollback.Verb == pb.Command_ROLLBACK && rollback.Id < l.place.Last.GetId() {
+		return fmt.Errorf("checkpoint %d is from before leg %v", rollback.Id, l.Span)
+	}
+	return nil
+}
+
+// end records a leg whose job has finished and is durable. Otherwise it takes that result back.
+func (l *leg) end(ctx context.Context, r *runner, result *Result) {
+	if !l.IsSet() || result.Outcome != Finished {
+		return
+	}
+	if !l.place.Advances(result.Durable) {
+		result.Outcome = GaveUp
+		result.Reason = fmt.Sprintf("the job exited with status 0, but leg %v has saved no step of its own. Give the model this leg's end, and have it take a checkpoint there", l.Span)
+	} else if err := l.record(ctx, r, result.Durable); err != nil {
+		result.Outcome, result.Reason = Stopped, fmt.Sprintf("the job finished, but the store could not record the end of leg %v: %v", l.Span, err)
+	} else {
+		result.Reason = fmt.Sprintf("the job finished leg %v", l.Span)
+	}
+}
+
+// record waits out an outage, as the last drain does.
+func (l *leg) record(ctx context.Context, r *runner, last *pb.CheckpointInfo) error {
+	for began, signals := time.Now(), len(r.signalsSoFar()); ; {
+		err := withStore(ctx, r.Store, timing.StoreWork, func(ctx context.Context, st store.Store) error { return legs.Record(ctx, st, l.Span, last) })
+		late := !r.Deadline.IsZero() && time.Now().After(r.Deadline)
+		if !isOutage(err) || late || time.Since(began) > r.NodeWait || len(r.signalsSoFar()) > signals {
+			return err
+		} else if !rpc.Sleep(ctx, waits.PostRetry) {
+			return errors.Join(err, ctx.Err())
+		}
+	}
+}
