@@ -9,6 +9,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -75,8 +76,14 @@ func (v *Visitor) awaitLapse(ctx context.Context) error {
 // Do carries out a PIN, UNPIN, ROLLBACK or RESET, and returns the ID to answer with.
 // It fails with ledger.ErrFenced if agents start meanwhile.
 func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
-	st := v.watcher.Store
-	cat, err := v.open(ctx)
+	st, open := v.watcher.Store, v.open
+	if command.Verb == pb.Command_KEEP {
+		if err := setup.Check(ctx, st); err != nil {
+			return 0, err
+		}
+		open = v.openEvenIfNew
+	}
+	cat, err := open(ctx)
 	if err != nil {
 		return 0, err
 	}

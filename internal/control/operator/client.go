@@ -38,6 +38,8 @@ const (
 type Client struct {
 	// Patience is how long Do looks for a leader. Zero means until its context ends.
 	Patience time.Duration
+	// Absence, if set, is the known reason why there is no leader.
+	Absence string
 
 	store   store.Store
 	tls     atomic.Pointer[tls.Config]
@@ -208,6 +210,8 @@ func (c *Client) connect(ctx context.Context) (leader string, err error) {
 		if !rpc.Sleep(ctx, retryEvery) {
 			if errors.Is(cause, context.DeadlineExceeded) && c.Patience >= lookTimeout {
 				return "", errcode.New(errcode.NoAgent, "no leader can be found while the store does not answer (%w): mend the store. The job may still be saving to its nodes", cause)
+			} else if c.Absence != "" {
+				return "", errcode.New(errcode.NoAgent, "no leader answers, since %s", c.Absence)
 			}
 			return "", errcode.New(errcode.NoAgent, "no leader answers: %w; check --store, and that the agents are running", cause)
 		}

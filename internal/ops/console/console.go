@@ -33,10 +33,11 @@ type Options struct {
 // Console is an operator's connection to one job.
 type Console struct {
 	Options
-	client  *operator.Client
-	told    atomic.Pointer[pb.Notice] // the last that could be read
-	listing listing
-	ended   bool // when the store was opened, its agents were known to have ended
+	client   *operator.Client
+	told     atomic.Pointer[pb.Notice] // the last that could be read
+	listing  listing
+	ended    bool // when the store was opened, its agents were known to have ended
+	archived bool // and it was an archive that has never had any
 }
 
 // Open opens the store. No cluster need be running.
@@ -52,8 +53,10 @@ func Open(ctx context.Context, o Options) (*Console, error) {
 	glance, cancel := context.WithTimeout(ctx, glanceTimeout)
 	defer cancel()
 	client.Patience = c.patience(glance)
-	if c.ended = agentsEnded(glance, client.Store()); c.ended {
-		client.Patience = patienceUnused
+	if c.archived = isArchive(glance, client.Store()); c.archived {
+		c.ended, client.Patience, client.Absence = true, patienceUnused, "the store is an archive, on which no job has run"
+	} else if c.ended = agentsEnded(glance, client.Store()); c.ended {
+		client.Patience, client.Absence = patienceUnused, "the agents have ended with `kedge run`"
 	}
 	if o.Timeout > 0 {
 		client.Patience = min(client.Patience, o.Timeout)

@@ -5,6 +5,7 @@ import (
 
 	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -16,4 +17,10 @@ func agentsEnded(ctx context.Context, st store.Store) bool {
 		return false
 	}
 	return operator.Knock(ctx, st) == operator.Refusing
+}
+
+// isArchive reports whether only commands have written the store, so that no node can have anything of it.
+func isArchive(ctx context.Context, st store.Store) bool {
+	entry, _ := ledger.Read(ctx, st) // a store that fails proves nothing
+	return len(entry.GetArchiveOf()) > 0 && entry.Location == ""
 }

@@ -3,6 +3,8 @@ package console
 import (
 	"context"
 
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/ops/stored"
@@ -13,6 +15,9 @@ func (c *Console) ShowRule(ctx context.Context) error {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
 	rule, err := stored.Rule(ctx, c.client.Store())
+	if errcode.CodeOf(err) == errcode.NoAgent {
+		err = setup.Check(ctx, c.client.Store())
+	}
 	if err != nil {
 		return timedOut(ctx, err)
 	} else if rule == "" {

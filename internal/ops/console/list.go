@@ -51,7 +51,7 @@ func (c *Console) doOrRead(ctx context.Context, command *pb.Command, storeOnly b
 	all := listing.Checkpoints
 	if storeOnly { // the job may be running, with its pins on their way
 		all = slices.DeleteFunc(slices.Clone(all), func(k *stored.Checkpoint) bool { return !k.InStore() })
-	} else {
+	} else if !c.archived {
 		c.remark("no leader answers, so this is from the store alone; the nodes' disks may hold newer checkpoints")
 	}
 	for _, doubt := range listing.Doubts() {

@@ -43,6 +43,7 @@ cd run42 || no_setup "no directory"
 
 last=9000
 follow "Recipes for a campaign"
+! kedge keep --store mistyped 2 2>/dev/null && [ ! -e mistyped ] || wrong "kedge keep has made a store"
 follow "Keep a restart for each model month"
 S=checkpoints
 for month in 3000 6000 9000; do [[ " $(steps durable) " == *" $month "* ]] || wrong "step $month is not kept: $(op list)"; done
