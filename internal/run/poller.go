@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,10 +48,19 @@ func (p *poller) noteFailures(last supervisor.Failure) {
 	}
 }
 
-// noteLaunch takes in the run of the launch that is under way, or "" if none is.
-func (p *poller) noteLaunch(run string) {
-	if run != p.launch {
-		p.launch, p.changed = run, time.Now()
+// noteLaunch takes in the run of the launch that is under way, or "" if none is. After a failure it tells
+// the leader at once, since no poll is made while processes are ended or started.
+func (p *poller) noteLaunch(ctx context.Context, run string, background *sync.WaitGroup) {
+	if run == p.launch {
+		return
+	}
+	if p.launch, p.changed = run, time.Now(); p.failed.Run != "" {
+		client, question := p.client, p.question()
+		background.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
+			defer cancel()
+			_, _ = client.Do(ctx, question) // only the timesheet goes by it
+		})
 	}
 }
 
@@ -90,15 +100,8 @@ func search(ctx context.Context, store string, found chan<- *operator.Client) {
 	client.Close()
 }
 
-func (p *poller) poll(ctx context.Context) (*pb.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
-	defer cancel()
-	type reply struct {
-		client *operator.Client
-		answer *pb.Answer
-		err    error
-	}
-	replies, open := make(chan reply), 0
+// question asks for the status, and says how the launcher stands.
+func (p *poller) question() *pb.Command {
 	launcher := &pb.Launcher{Name: p.name, AgeMs: time.Since(p.started).Milliseconds(), Watches: p.watches, Exam: p.exam, Blames: p.blames, Nodes: uint32(max(0, p.nodes)),
 		FailedRun: p.failed.Run, Failure: strings.ToValidUTF8(p.failed.Cause, "?"), FailuresInARow: uint32(p.failed.InARow),
 		Launch: p.launch, LaunchAgeMs: time.Since(cmp.Or(p.changed, p.started)).Milliseconds()}
@@ -110,6 +113,19 @@ func (p *poller) poll(ctx context.Context) (*pb.Status, error) {
 		set := p.lastSet()
 		launcher.SetStep, launcher.SetAgeMs = set.step, time.Since(set.written).Milliseconds()
 	}
+	return question
+}
+
+func (p *poller) poll(ctx context.Context) (*pb.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
+	defer cancel()
+	type reply struct {
+		client *operator.Client
+		answer *pb.Answer
+		err    error
+	}
+	replies, open := make(chan reply), 0
+	question := p.question()
 	ask := func(client *operator.Client) {
 		open++
 		go func() {

@@ -244,9 +244,6 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		r.site.reserve.order(ctx, o, d.Shortage, &background)
 		r.site.reserve.shed(d.Surplus)
 		r.noteFailures(s.History().Failure)
-		if d.Launch != nil || !s.History().UnderWay {
-			r.noteLaunch("")
-		}
 		r.exam, r.blames = s.History().Exam, s.History().Blames
 		r.poster.noteBlames(r.blames)
 		r.poster.noteRhythm(r.Command, s.History().Rhythm)
@@ -295,6 +292,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 				_, _ = client.Do(ctx, c)
 			})
 		}
+		if over := !s.History().UnderWay || d.Launch != nil; over && d.Result == nil {
+			r.noteLaunch(ctx, "", &background)
+		}
 		r.chain.heed(ctx, d, s.History())
 		if d.Kill || o.Exit != nil {
 			r.end(ctx, job, o.Status, &background)
@@ -317,7 +317,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 				return *cmp.Or(result, &Result{}), err
 			}
 			d.Launch.Idle = r.site.callRoll(ctx, *d.Launch)
-			r.noteLaunch(d.Launch.Run)
+			r.noteLaunch(ctx, d.Launch.Run, &background)
 			if job, err = r.site.launch(*d.Launch); err != nil && d.Launch.Number == 1 {
 				return Result{}, err
 			} else if err != nil { // it has started before, so the cause may pass
