@@ -120,7 +120,7 @@ from --topology, or from Slurm's topology.`,
 	f.IntVar(&c.Copies, "copies", c.Copies, "domains that hold each shard: 2 or 3")
 	f.Var((*intervalFlag)(&c.Interval), "interval", "how often to advise a checkpoint, or auto to follow the measured cost and failure rate")
 	f.DurationVar(&c.RestoreWait, "restore-wait", c.RestoreWait, "how long a restore waits for an unreachable copy before it takes an older checkpoint")
-	f.DurationVar(&c.Heartbeat, "heartbeat", 0, "how long a message between nodes may take; a node is taken for dead when its answer is five of these late, or more while answers come late (default 250ms, and up to 2s in a large cluster)")
+	f.DurationVar(&c.Heartbeat, "heartbeat", 0, "how long a message between nodes may take; a node is taken for dead when its answer is five of these late, or more while answers come late and its host still answers (default 250ms, and up to 2s in a large cluster)")
 	f.DurationVar(&c.AttemptDeadline, "attempt-deadline", c.AttemptDeadline, "how long a checkpoint may take to be saved before it is skipped")
 	f.Var((*units.Rate)(&c.DrainRate), "drain-rate", "cap on the whole job's writes to the store, such as 20GB/s (default none)")
 	f.DurationVar(&c.DurableWithin, "durable-within", c.DurableWithin, "how old the newest durable checkpoint may get while the drain rests, to spare full nodes; with 0 it never rests")

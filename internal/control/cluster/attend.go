@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -14,6 +15,8 @@ import (
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
+
+var errAgentEnded = errors.New("its agent has ended")
 
 // attendant is the leader's end of one session.
 type attendant struct {
@@ -35,7 +38,12 @@ func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 		return
 	}
 	id, a := l.serial.Add(1), &attendant{hello: first.Hello, stop: stop, outbox: outbox{link: link}}
-	a.pulse = pulse{pace: l.pace, overdue: l.noteOverdue, stop: stop}
+	hail := &hail{hailer: &l.hailer, host: linkedHost{link, a.hello.ControlAddress}, domain: a.hello.Domain}
+	a.pulse = pulse{pace: l.pace, stop: stop, overdue: func(by time.Duration) {
+		if l.noteOverdue(by); by > 0 {
+			hail.begin(ctx, l.pace().Hail, stop)
+		}
+	}}
 	a.heardAt.Store(&received)
 	link.Tell(l.era.member.Clock)
 	a.heartbeat.Store(l.heartbeat())
@@ -46,7 +54,7 @@ func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 	}
 	context.AfterFunc(ctx, func() {
 		a.pulse.end()
-		l.dismiss(id, a)
+		l.dismiss(id, a, errors.Is(context.Cause(ctx), errAgentEnded))
 		// This frees a Send to a frozen node. It leaves time for the last word to the others.
 		time.AfterFunc(timing.Glance, link.Close)
 		a.close(l.lastWord())
@@ -73,7 +81,7 @@ func (l *leader) listen(ctx context.Context, id uint64, a *attendant) {
 			l.hear(id, a, up)
 			l.listen(ctx, id, a)
 		} else if a.hungUp.Store(true); died(ctx, a.hello.ControlAddress) {
-			a.stop(err) // a node that lives has only lost patience, and has until the pulse stops to connect again
+			a.stop(errAgentEnded) // a node that lives has only lost patience, and has until the pulse stops to connect again
 		}
 	})
 }
@@ -118,7 +126,7 @@ func (l *leader) admit(id uint64, a *attendant, first *pb.Up, received time.Time
 	return ""
 }
 
-func (l *leader) dismiss(id uint64, a *attendant) {
+func (l *leader) dismiss(id uint64, a *attendant, ended bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.sessions, id)
@@ -128,7 +136,7 @@ func (l *leader) dismiss(id uint64, a *attendant) {
 	if l.names[a.hello.Name] == a {
 		delete(l.names, a.hello.Name)
 	}
-	l.postLocked(func(now time.Time) { l.coordinator.Disconnect(id, now) })
+	l.postLocked(func(now time.Time) { l.coordinator.Part(id, ended, now) })
 }
 
 // allHeardLocked returns a time at or after which each node that has a session has spoken.

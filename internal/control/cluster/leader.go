@@ -42,6 +42,7 @@ type leader struct {
 	wake        chan struct{}
 	returning   int // nodes that the last leader had, until the first step
 	congestion  congestion
+	hailer      hailer
 	inheritance inheritance
 	overdue     atomic.Int32  // sessions whose answer is
 	unanswered  atomic.Int32  // sessions that have yet to answer the heartbeat in hand

@@ -122,7 +122,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.handover = handover.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.work, c.attempts, c.collector)
 	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.confirmer, c.runs, c.copies, c.work, c.collector, c.clock)
 	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.tasks, c.attempts, c.restores, c.collector, c.recaller)
-	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.work, c.attempts, c.restores, c.collector, c.clock, c.storeLog)
+	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.work, c.attempts, c.restores, c.collector, c.clock, c.storeLog, c.triage)
 	c.desk = commands.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.inspector, c.work, c.attempts, c.restores, c.collector, c.keepers, c.handover, c.reporter)
 	return c
 }
@@ -205,6 +205,15 @@ func (c *Coordinator) Pace() timing.Pace { return c.fleet.Pace() }
 // Standing returns what the record of health says of a member.
 func (c *Coordinator) Standing(name string) fitness.Standing {
 	return c.fleet.Standing(c.fleet.Named(name))
+}
+
+// Verdicts returns those on the members that are down. It is for tests.
+func (c *Coordinator) Verdicts() map[string]pb.NodeStatus_Verdict {
+	verdicts := map[string]pb.NodeStatus_Verdict{}
+	for _, n := range c.fleet.Absent() {
+		verdicts[n.Name()] = c.triage.Verdict(n)
+	}
+	return verdicts
 }
 
 // Size returns the number of nodes that the cluster has or expects.

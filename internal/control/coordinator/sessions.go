@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/triage"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -19,6 +20,7 @@ func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
 		c.copies.NoteRestarted(n)
 	}
 	c.fleet.Connect(n, session, first, now)
+	c.triage.NoteGreeting(first)
 	c.sender.StartAfresh(n)
 	c.recaller.NoteSession()
 	c.takeReport(n, first, now)
@@ -48,13 +50,19 @@ func (c *Coordinator) takeReport(n *fleet.Node, up *pb.Up, now time.Time) {
 	}
 }
 
-// Disconnect ends a session.
+// Disconnect ends a session for no known reason.
 func (c *Coordinator) Disconnect(session uint64, now time.Time) {
+	c.Part(session, false, now)
+}
+
+// Part ends a session, whose agent may be known to have ended too.
+func (c *Coordinator) Part(session uint64, ended bool, now time.Time) {
 	c.handover.Leave(session)
 	if n := c.fleet.InSession(session); n != nil {
 		c.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
 		c.copies.Caches.Take(n, nil)
 		c.fleet.Disconnect(n, now)
+		triage.NoteParting(n, ended)
 		c.tasks.Orphan(n)
 		c.recaller.NoteSession()
 	}

@@ -71,7 +71,7 @@ var buffers = sync.Pool{New: func() any { return new([usualSize]byte) }}
 
 // Open connects to an agent's control port. ctx bounds only the opening.
 func Open(ctx context.Context, address string, config *tls.Config, kind Kind) (*Link, error) {
-	raw, err := dial(ctx, address)
+	raw, err := Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,8 @@ func expedite(_, _ string, conn syscall.RawConn) error {
 	})
 }
 
-func dial(ctx context.Context, address string) (net.Conn, error) {
+// Dial opens a connection for control traffic.
+func Dial(ctx context.Context, address string) (net.Conn, error) {
 	return (&net.Dialer{Control: expedite}).DialContext(ctx, "tcp", address)
 }
 
@@ -46,6 +47,15 @@ func (l *Link) Bound(limit time.Duration) error {
 	return l.raw.raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds())) // as in expedite
 	})
+}
+
+// Unacknowledged reports whether bytes are on their way, and the other end's kernel has sent no acknowledgment at all for that long.
+func (l *Link) Unacknowledged(d time.Duration) (is bool) {
+	_ = l.raw.raw.Control(func(fd uintptr) { // a link that has ended owes nothing
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		is = err == nil && info.State == unix.BPF_TCP_ESTABLISHED && info.Unacked > 0 && int64(info.Last_ack_recv) >= d.Milliseconds()
+	})
+	return is
 }
 
 // Doze is for a link that will long be silent. The kernel's usual probes, every 15 s, would interrupt each node off the beat.

@@ -26,12 +26,15 @@ type Pace struct {
 	Heartbeat time.Duration // between heartbeats, which the leader sends and each node answers
 	Lag       time.Duration // the most that a word between the leader and a healthy node should take
 	Leeway    time.Duration // how much longer silence is borne, because words have lately come late
+	Hail      time.Duration // how long the host of a node that is a Glance overdue may give no sign at all; only the leader knows it
 }
 
 // Of returns the pace of a cluster on a network that has shown no delays.
 func Of(nodes int, settings *pb.Settings) Pace {
 	set := time.Duration(settings.GetHeartbeatMs()) * time.Millisecond
-	return Pace{Heartbeat: max(heartbeat, set), Lag: max(Glance, min(time.Duration(nodes)*lagPerNode, mostLag), set)}
+	lag := min(time.Duration(nodes)*lagPerNode, mostLag)
+	// A larger job has more switches that can falter, and loses more by a needless relaunch.
+	return Pace{Heartbeat: max(heartbeat, set), Lag: max(Glance, lag, set), Hail: max(4*Glance, 3*lag, 5*set-Glance)}
 }
 
 // Finding failures.

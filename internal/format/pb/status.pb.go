@@ -23,8 +23,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Verdict is the leader's on a node that is down.
+type NodeStatus_Verdict int32
+
+const (
+	NodeStatus_LOST    NodeStatus_Verdict = 0
+	NodeStatus_MISSED  NodeStatus_Verdict = 1 // it may be about to connect
+	NodeStatus_AWAITED NodeStatus_Verdict = 2 // it is likely to return, so a job that runs should wait, and one that does not should do without it
+)
+
+// Enum value maps for NodeStatus_Verdict.
+var (
+	NodeStatus_Verdict_name = map[int32]string{
+		0: "LOST",
+		1: "MISSED",
+		2: "AWAITED",
+	}
+	NodeStatus_Verdict_value = map[string]int32{
+		"LOST":    0,
+		"MISSED":  1,
+		"AWAITED": 2,
+	}
+)
+
+func (x NodeStatus_Verdict) Enum() *NodeStatus_Verdict {
+	p := new(NodeStatus_Verdict)
+	*p = x
+	return p
+}
+
+func (x NodeStatus_Verdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NodeStatus_Verdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_status_proto_enumTypes[0].Descriptor()
+}
+
+func (NodeStatus_Verdict) Type() protoreflect.EnumType {
+	return &file_status_proto_enumTypes[0]
+}
+
+func (x NodeStatus_Verdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NodeStatus_Verdict.Descriptor instead.
+func (NodeStatus_Verdict) EnumDescriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{8, 0}
+}
+
 type Status struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
+	Regrouping      bool                   `protobuf:"varint,620,opt,name=regrouping,proto3" json:"regrouping,omitempty"` // living nodes may still be on their way to this leader
 	Epoch           uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Leader          string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	NowUnixMs       int64                  `protobuf:"varint,3,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
@@ -115,6 +166,13 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
 	return file_status_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Status) GetRegrouping() bool {
+	if x != nil {
+		return x.Regrouping
+	}
+	return false
 }
 
 func (x *Status) GetEpoch() uint64 {
@@ -1125,7 +1183,7 @@ type NodeStatus struct {
 	Sick          string                 `protobuf:"bytes,140,opt,name=sick,proto3" json:"sick,omitempty"`                                // what is wrong with it or its domain; empty if nothing is
 	SickDomain    bool                   `protobuf:"varint,141,opt,name=sick_domain,json=sickDomain,proto3" json:"sick_domain,omitempty"` // with sick: the whole domain is
 	Troubles      uint32                 `protobuf:"varint,142,opt,name=troubles,proto3" json:"troubles,omitempty"`                       // the times that it or its domain has lately been away or sick
-	Heard         bool                   `protobuf:"varint,143,opt,name=heard,proto3" json:"heard,omitempty"`                             // it is down only for a bad network, and other nodes still hear it
+	Verdict       NodeStatus_Verdict     `protobuf:"varint,220,opt,name=verdict,proto3,enum=kedge.NodeStatus_Verdict" json:"verdict,omitempty"`
 	Endings       *Endings               `protobuf:"bytes,170,opt,name=endings,proto3" json:"endings,omitempty"`
 	Exam          *Exam                  `protobuf:"bytes,300,opt,name=exam,proto3" json:"exam,omitempty"`
 	Forgotten     bool                   `protobuf:"varint,200,opt,name=forgotten,proto3" json:"forgotten,omitempty"` // it has been down for so long that it is no longer a member
@@ -1310,11 +1368,11 @@ func (x *NodeStatus) GetTroubles() uint32 {
 	return 0
 }
 
-func (x *NodeStatus) GetHeard() bool {
+func (x *NodeStatus) GetVerdict() NodeStatus_Verdict {
 	if x != nil {
-		return x.Heard
+		return x.Verdict
 	}
-	return false
+	return NodeStatus_LOST
 }
 
 func (x *NodeStatus) GetEndings() *Endings {
@@ -1975,8 +2033,11 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\x81\x11\n" +
-	"\x06Status\x12\x14\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xa2\x11\n" +
+	"\x06Status\x12\x1f\n" +
+	"\n" +
+	"regrouping\x18\xec\x04 \x01(\bR\n" +
+	"regrouping\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x03 \x01(\x03R\tnowUnixMs\x12\x18\n" +
@@ -2108,7 +2169,7 @@ const file_status_proto_rawDesc = "" +
 	"\x05racks\x18\x02 \x01(\rR\x05racks\x12\x18\n" +
 	"\adomains\x18\x03 \x03(\tR\adomains\x12\x14\n" +
 	"\x05fatal\x18\x04 \x03(\tR\x05fatal\x12\x1b\n" +
-	"\tall_nodes\x18\x05 \x01(\bR\ballNodes\"\x9c\x06\n" +
+	"\tall_nodes\x18\x05 \x01(\bR\ballNodes\"\xe9\x06\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -2135,11 +2196,16 @@ const file_status_proto_rawDesc = "" +
 	"\x04sick\x18\x8c\x01 \x01(\tR\x04sick\x12 \n" +
 	"\vsick_domain\x18\x8d\x01 \x01(\bR\n" +
 	"sickDomain\x12\x1b\n" +
-	"\btroubles\x18\x8e\x01 \x01(\rR\btroubles\x12\x15\n" +
-	"\x05heard\x18\x8f\x01 \x01(\bR\x05heard\x12)\n" +
+	"\btroubles\x18\x8e\x01 \x01(\rR\btroubles\x124\n" +
+	"\averdict\x18\xdc\x01 \x01(\x0e2\x19.kedge.NodeStatus.VerdictR\averdict\x12)\n" +
 	"\aendings\x18\xaa\x01 \x01(\v2\x0e.kedge.EndingsR\aendings\x12 \n" +
 	"\x04exam\x18\xac\x02 \x01(\v2\v.kedge.ExamR\x04exam\x12\x1d\n" +
-	"\tforgotten\x18\xc8\x01 \x01(\bR\tforgotten\"\x8f\x04\n" +
+	"\tforgotten\x18\xc8\x01 \x01(\bR\tforgotten\",\n" +
+	"\aVerdict\x12\b\n" +
+	"\x04LOST\x10\x00\x12\n" +
+	"\n" +
+	"\x06MISSED\x10\x01\x12\v\n" +
+	"\aAWAITED\x10\x02\"\x8f\x04\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -2229,79 +2295,82 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
+var file_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_status_proto_goTypes = []any{
-	(*Status)(nil),         // 0: kedge.Status
-	(*KeepersStatus)(nil),  // 1: kedge.KeepersStatus
-	(*Successor)(nil),      // 2: kedge.Successor
-	(*HandoverStatus)(nil), // 3: kedge.HandoverStatus
-	(*Notice)(nil),         // 4: kedge.Notice
-	(*Rhythm)(nil),         // 5: kedge.Rhythm
-	(*Left)(nil),           // 6: kedge.Left
-	(*Survival)(nil),       // 7: kedge.Survival
-	(*NodeStatus)(nil),     // 8: kedge.NodeStatus
-	(*RunStatus)(nil),      // 9: kedge.RunStatus
-	(*Newer)(nil),          // 10: kedge.Newer
-	(*DrainStatus)(nil),    // 11: kedge.DrainStatus
-	(*Totals)(nil),         // 12: kedge.Totals
-	(*Event)(nil),          // 13: kedge.Event
-	nil,                    // 14: kedge.Totals.SkipsEntry
-	(*CheckpointInfo)(nil), // 15: kedge.CheckpointInfo
-	(*Settings)(nil),       // 16: kedge.Settings
-	(*MissedPin)(nil),      // 17: kedge.MissedPin
-	(*LastCall)(nil),       // 18: kedge.LastCall
-	(*Timesheet)(nil),      // 19: kedge.Timesheet
-	(*Blame)(nil),          // 20: kedge.Blame
-	(*Hello)(nil),          // 21: kedge.Hello
-	(*Outcome)(nil),        // 22: kedge.Outcome
-	(*Usage)(nil),          // 23: kedge.Usage
-	(*Span)(nil),           // 24: kedge.Span
-	(*ModeCount)(nil),      // 25: kedge.ModeCount
-	(*Misfit)(nil),         // 26: kedge.Misfit
-	(*Signals)(nil),        // 27: kedge.Signals
-	(*Endings)(nil),        // 28: kedge.Endings
-	(*Exam)(nil),           // 29: kedge.Exam
-	(*TierBytes)(nil),      // 30: kedge.TierBytes
+	(NodeStatus_Verdict)(0), // 0: kedge.NodeStatus.Verdict
+	(*Status)(nil),          // 1: kedge.Status
+	(*KeepersStatus)(nil),   // 2: kedge.KeepersStatus
+	(*Successor)(nil),       // 3: kedge.Successor
+	(*HandoverStatus)(nil),  // 4: kedge.HandoverStatus
+	(*Notice)(nil),          // 5: kedge.Notice
+	(*Rhythm)(nil),          // 6: kedge.Rhythm
+	(*Left)(nil),            // 7: kedge.Left
+	(*Survival)(nil),        // 8: kedge.Survival
+	(*NodeStatus)(nil),      // 9: kedge.NodeStatus
+	(*RunStatus)(nil),       // 10: kedge.RunStatus
+	(*Newer)(nil),           // 11: kedge.Newer
+	(*DrainStatus)(nil),     // 12: kedge.DrainStatus
+	(*Totals)(nil),          // 13: kedge.Totals
+	(*Event)(nil),           // 14: kedge.Event
+	nil,                     // 15: kedge.Totals.SkipsEntry
+	(*CheckpointInfo)(nil),  // 16: kedge.CheckpointInfo
+	(*Settings)(nil),        // 17: kedge.Settings
+	(*MissedPin)(nil),       // 18: kedge.MissedPin
+	(*LastCall)(nil),        // 19: kedge.LastCall
+	(*Timesheet)(nil),       // 20: kedge.Timesheet
+	(*Blame)(nil),           // 21: kedge.Blame
+	(*Hello)(nil),           // 22: kedge.Hello
+	(*Outcome)(nil),         // 23: kedge.Outcome
+	(*Usage)(nil),           // 24: kedge.Usage
+	(*Span)(nil),            // 25: kedge.Span
+	(*ModeCount)(nil),       // 26: kedge.ModeCount
+	(*Misfit)(nil),          // 27: kedge.Misfit
+	(*Signals)(nil),         // 28: kedge.Signals
+	(*Endings)(nil),         // 29: kedge.Endings
+	(*Exam)(nil),            // 30: kedge.Exam
+	(*TierBytes)(nil),       // 31: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
-	8,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
-	15, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
-	9,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
-	11, // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
-	12, // 4: kedge.Status.totals:type_name -> kedge.Totals
-	13, // 5: kedge.Status.events:type_name -> kedge.Event
-	16, // 6: kedge.Status.settings:type_name -> kedge.Settings
-	4,  // 7: kedge.Status.notice:type_name -> kedge.Notice
-	17, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
-	18, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
-	7,  // 10: kedge.Status.survival:type_name -> kedge.Survival
-	19, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
-	2,  // 12: kedge.Status.successors:type_name -> kedge.Successor
-	3,  // 13: kedge.Status.handover:type_name -> kedge.HandoverStatus
-	20, // 14: kedge.Status.blames:type_name -> kedge.Blame
-	1,  // 15: kedge.Status.keepers:type_name -> kedge.KeepersStatus
-	21, // 16: kedge.Successor.nodes:type_name -> kedge.Hello
-	6,  // 17: kedge.Notice.left:type_name -> kedge.Left
-	20, // 18: kedge.Notice.blames:type_name -> kedge.Blame
-	5,  // 19: kedge.Notice.rhythm:type_name -> kedge.Rhythm
-	22, // 20: kedge.Notice.reached:type_name -> kedge.Outcome
-	21, // 21: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	23, // 22: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	24, // 23: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	25, // 24: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	26, // 25: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	18, // 26: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	27, // 27: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	28, // 28: kedge.NodeStatus.endings:type_name -> kedge.Endings
-	29, // 29: kedge.NodeStatus.exam:type_name -> kedge.Exam
-	10, // 30: kedge.RunStatus.newer:type_name -> kedge.Newer
-	14, // 31: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	30, // 32: kedge.Event.tiers:type_name -> kedge.TierBytes
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	9,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
+	16, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
+	10, // 2: kedge.Status.run:type_name -> kedge.RunStatus
+	12, // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
+	13, // 4: kedge.Status.totals:type_name -> kedge.Totals
+	14, // 5: kedge.Status.events:type_name -> kedge.Event
+	17, // 6: kedge.Status.settings:type_name -> kedge.Settings
+	5,  // 7: kedge.Status.notice:type_name -> kedge.Notice
+	18, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
+	19, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
+	8,  // 10: kedge.Status.survival:type_name -> kedge.Survival
+	20, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
+	3,  // 12: kedge.Status.successors:type_name -> kedge.Successor
+	4,  // 13: kedge.Status.handover:type_name -> kedge.HandoverStatus
+	21, // 14: kedge.Status.blames:type_name -> kedge.Blame
+	2,  // 15: kedge.Status.keepers:type_name -> kedge.KeepersStatus
+	22, // 16: kedge.Successor.nodes:type_name -> kedge.Hello
+	7,  // 17: kedge.Notice.left:type_name -> kedge.Left
+	21, // 18: kedge.Notice.blames:type_name -> kedge.Blame
+	6,  // 19: kedge.Notice.rhythm:type_name -> kedge.Rhythm
+	23, // 20: kedge.Notice.reached:type_name -> kedge.Outcome
+	22, // 21: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	24, // 22: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	25, // 23: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	26, // 24: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	27, // 25: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	19, // 26: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	28, // 27: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	0,  // 28: kedge.NodeStatus.verdict:type_name -> kedge.NodeStatus.Verdict
+	29, // 29: kedge.NodeStatus.endings:type_name -> kedge.Endings
+	30, // 30: kedge.NodeStatus.exam:type_name -> kedge.Exam
+	11, // 31: kedge.RunStatus.newer:type_name -> kedge.Newer
+	15, // 32: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	31, // 33: kedge.Event.tiers:type_name -> kedge.TierBytes
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -2321,13 +2390,14 @@ func file_status_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_status_proto_goTypes,
 		DependencyIndexes: file_status_proto_depIdxs,
+		EnumInfos:         file_status_proto_enumTypes,
 		MessageInfos:      file_status_proto_msgTypes,
 	}.Build()
 	File_status_proto = out.File

@@ -43,6 +43,7 @@ type leader struct {
 	heard       map[*node]*pb.Up // what its coordinator has been told by the nodes that it thinks are up
 	checked     map[*node]*pb.Up // what it had made of that, when last checked
 	allocations map[*node]string // as each last said
+	inquest
 }
 
 // session is a connection. What was sent can still be read after the other end has gone.
@@ -157,6 +158,7 @@ func (w *world) stepLeader(l *leader) {
 			l.held = new(l.c.Step(w.now))
 			checkPictures(w, l)
 			checkRest(w, l)
+			checkVerdicts(w, l)
 			if name, sent, due := l.c.Untold(); name != "" && !l.held.Again {
 				w.violate("%s was left with the orders %v, and not given %v", name, sent, due)
 			}
@@ -212,7 +214,7 @@ func (w *world) hear(l *leader, s *session) bool {
 	}
 	if s.leaderGone = s.nodeGone && linked || s.leaderWaits > patience; s.leaderGone {
 		now := w.now
-		l.inbox = append(l.inbox, func() { l.c.Disconnect(s.id, now); delete(l.heard, s.node) })
+		l.inbox = append(l.inbox, func() { notePartingOf(l, s.node, now); l.c.Disconnect(s.id, now); delete(l.heard, s.node) })
 	}
 	return !s.leaderGone
 }

@@ -44,6 +44,8 @@ plant() {
 
 plant no-confirmation control/coordinator/confirm/confirm.go 's/{ w.wanted = w.cat.Version }/{ w.confirm(w.cat.Version) }/'
 plant no-wait-for-half control/coordinator/fleet/members.go 's/have >= need/have >= 0/'
+plant no-time-to-regroup control/coordinator/triage/deaths.go 's/mayYetFindLeader := /&false \&\& /'
+plant dead-node-awaited control/coordinator/triage/deaths.go 's/case tr.DownFor(n) < tr.worthWaiting(n):/case true:/'
 plant no-barrier control/coordinator/fleet/members.go 's/} else if joining {/} else if false {/'
 plant no-recall control/coordinator/fleet/recall.go 's/!f.cat.JobHasSaved() || !f.AwaitsNodes()/true || !f.AwaitsNodes()/'
 plant no-restore-wait control/coordinator/restores/restores.go 's/if len(passed) > 0 && /if false \&\& /'

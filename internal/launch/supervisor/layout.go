@@ -31,12 +31,8 @@ type layout struct {
 	used         map[string]bool   // by any launch
 	occupied     bool              // the slots have a job that runs
 
-	leader, formerLeader string
-	epoch                uint64
-	regroupedBy          time.Time
-	regrouping           bool
-	scatteredAt          time.Time // when nodes of several domains had last just gone down
-	scattered            bool      // and they may yet return
+	wakingUntil time.Time // after the whole job was suspended
+	waking      bool
 
 	mostUp int
 	joined time.Time // when mostUp last rose
@@ -54,9 +50,13 @@ func without(status *pb.Status, nodes []string) *pb.Status {
 	return status
 }
 
+// dead goes by the leader's verdict, or the scheduler's.
 func (l *layout) dead(n *pb.NodeStatus) bool {
-	return n == nil || slices.Contains(l.removed, n.Hello.GetName()) ||
-		!n.Up && n.DownForMs >= l.grace(n).Milliseconds() && (!l.regrouping || n.Hello.GetName() == l.formerLeader)
+	if n == nil || slices.Contains(l.removed, n.Hello.GetName()) {
+		return true
+	}
+	dispensable := n.Verdict == pb.NodeStatus_AWAITED && !l.occupied
+	return !n.Up && !l.waking && (n.Verdict == pb.NodeStatus_LOST || dispensable)
 }
 
 // pool returns every node that may hold ranks.
@@ -127,48 +127,10 @@ func (l *layout) lost(status *pb.Status) []string {
 		n := nodes[name]
 		incarnation, launched := l.incarnations[name]
 		if n == nil { // a new leader lists a node only once it has heard of it, which may be never
-			return launched && facts.Tells(status) && !l.regrouping
+			return launched && facts.Tells(status) && !status.Regrouping && !l.waking
 		}
 		return l.dead(n) || n.Up && launched && n.Hello.Incarnation != incarnation
 	})
-}
-
-// observe follows the agents as they gather round a new leader.
-func (l *layout) observe(now time.Time, status *pb.Status) {
-	if status == nil {
-		return
-	}
-	if l.leader != "" && (l.leader != status.Leader || l.epoch != status.Epoch) {
-		l.formerLeader, l.regroupedBy = l.leader, now.Add(waits.RegroupWait)
-	}
-	up := 0
-	for _, n := range status.Nodes {
-		if n.Up {
-			up++
-		}
-	}
-	if soon := now.Add(waits.StragglerWait); 2*up > len(status.Nodes) && soon.Before(l.regroupedBy) {
-		l.regroupedBy = soon
-	}
-	l.leader, l.epoch, l.regrouping = status.Leader, status.Epoch, now.Before(l.regroupedBy)
-	if !l.regrouping && justScattered(status) {
-		l.scatteredAt = now
-	}
-	l.scattered = now.Sub(l.scatteredAt) < waits.ScatterGrace
-}
-
-// justScattered reports whether nodes of several domains went down together a moment ago.
-// It is then more likely the leader that was away.
-func justScattered(status *pb.Status) bool {
-	const several, together = 3, time.Second
-	latest := map[string]int64{} // by domain
-	for _, n := range status.Nodes {
-		if ago, seen := latest[n.Hello.GetDomain()]; !n.Up && n.DownForMs < waits.RegroupWait.Milliseconds() && (!seen || n.DownForMs < ago) {
-			latest[n.Hello.GetDomain()] = n.DownForMs
-		}
-	}
-	agos := slices.Sorted(maps.Values(latest))
-	return len(agos) >= several && agos[several-1]-agos[0] <= together.Milliseconds()
 }
 
 // down returns the slots' nodes that are not up, whether or not they count as dead yet.

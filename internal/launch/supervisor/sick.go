@@ -3,11 +3,9 @@ package supervisor
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
-	"halyard.example/kedge/internal/launch/waits"
 )
 
 // sickGroups returns the slots' nodes that the leader calls sick. Those of a sick domain are one group, and go together or not at all.
@@ -64,21 +62,6 @@ func (l *layout) sickness(status *pb.Status) string {
 		reasons = append(reasons, nodes[name].Sick)
 	}
 	return strings.Join(slices.Compact(reasons), ", and ")
-}
-
-// grace is how long a node may be down before it counts as dead. A running job waits for one that is known to
-// drop out and return: either it is replaced for being sick, or a relaunch would put the job back on the same nodes.
-func (l *layout) grace(n *pb.NodeStatus) time.Duration {
-	switch {
-	case !l.occupied:
-	case n.Heard && n.Sick != "":
-		return waits.MinSilence
-	case n.Heard || n.SickDomain:
-		return waits.SickGrace
-	case l.scattered:
-		return waits.ScatterGrace
-	}
-	return waits.DownGrace
 }
 
 // fittest returns those of the spares that have had the least trouble.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 func (w *world) sickenRack(rack string) {
@@ -39,11 +39,11 @@ func TestWithTooFewSparesTheJobKeepsItsSickRackUntilANodeIsDead(t *testing.T) {
 	w := newWorld(t, 5, Config{Spares: 1})
 	w.sickenRack("r0")
 	w.down(0)
-	w.state.Nodes[0].Heard = true
-	w.pass(2 * waits.SickGrace)
+	w.state.Nodes[0].Verdict = pb.NodeStatus_AWAITED
+	w.pass(time.Minute)
 	require.Zero(t, w.kills)
 	require.Contains(t, w.log, "r0 loses packets; the job goes on with n0, n1, as too few spares are well")
-	w.state.Nodes[0].Heard = false
+	w.state.Nodes[0].Verdict = pb.NodeStatus_LOST
 	w.pass(time.Second)
 	w.wantOn("n4 n1 n2 n3")
 }

@@ -30,7 +30,7 @@ func TestOnlyAScriptThatSavesFilesIsRelaunchedForASpare(t *testing.T) {
 			}
 			w.save(1)
 			spare := facts.ByName(w.state)[w.plan.Idle[0].Name]
-			spare.Up, spare.DownForMs = false, waits.DownGrace.Milliseconds()
+			spare.Up, spare.DownForMs = false, missedFor.Milliseconds()
 			w.step(nil)
 			w.step(nil)
 			require.Equal(t, job.launches, w.plan.Number)

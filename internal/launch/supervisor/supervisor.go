@@ -103,7 +103,6 @@ func (s *supervisor) Decide(o Observation) Decision {
 	s.last, s.court.unmarked = cmp.Or(o.Status, s.last), o.Status
 	s.court.markEvicted()
 	s.excuseSleep()
-	s.layout.observe(o.Now, o.Status)
 	s.headway.Update(o.Now, o.Status)
 	s.ownRun = cmp.Or(s.run().GetId(), s.ownRun)
 	s.noteReturns()
@@ -144,11 +143,11 @@ func (s *supervisor) Decide(o Observation) Decision {
 
 // excuseSleep keeps the time in which nothing could run out of every wait, and lets the agents find each other again.
 func (s *supervisor) excuseSleep() {
-	if s.Asleep == 0 {
-		return
+	if s.Asleep != 0 {
+		s.since, s.stop.since = s.since.Add(s.Asleep), s.stop.since.Add(s.Asleep)
+		s.layout.wakingUntil = s.Now.Add(waits.WakeWait)
 	}
-	s.since, s.stop.since = s.since.Add(s.Asleep), s.stop.since.Add(s.Asleep)
-	s.layout.formerLeader, s.layout.regroupedBy = "", s.Now.Add(waits.RegroupWait)
+	s.layout.waking = s.Now.Before(s.layout.wakingUntil)
 }
 
 // run returns the leader's run if it began after the last launch. Its ID need

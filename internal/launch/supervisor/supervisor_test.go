@@ -53,6 +53,9 @@ type world struct {
 
 const maxFailures, nodeWait, stopWait = 3, 10 * time.Minute, 10 * time.Minute
 
+// missedFor is how long the leader takes over a verdict, unless a test gives one.
+const missedFor = 300 * time.Millisecond
+
 var start = time.Unix(1e9, 0)
 
 // newWorld has racks of two nodes, and has launched the job.
@@ -80,6 +83,13 @@ func (w *world) step(e *Exit) {
 	w.rolledBack, w.probed, w.handedOver = nil, nil, nil
 	if !w.silent {
 		o.Status = proto.CloneOf(healthtest.Marked(w.state))
+		for _, n := range o.Status.Nodes {
+			if !n.Up && n.DownForMs < missedFor.Milliseconds() {
+				n.Verdict = pb.NodeStatus_MISSED
+			} else if !n.Up && n.SickDomain && n.DownForMs < 30_000 {
+				n.Verdict = pb.NodeStatus_AWAITED
+			}
+		}
 	}
 	d := decideOnTape(w, o)
 	require.NoError(w.t, d.Err)
@@ -243,23 +253,21 @@ func TestANewLeaderDoesNotCostAHealthyJob(t *testing.T) {
 	w.silent, w.state.Leader = false, "n0"
 	w.down(1)
 	w.down(3)
-	w.pass(waits.RegroupWait / 2)
+	w.state.Nodes[1].Verdict = pb.NodeStatus_MISSED
+	w.pass(time.Minute)
 	w.state.Nodes[1].Up = true
 	w.pass(time.Minute)
 	require.Zero(t, w.kills, w.log)
 }
 
-func TestNodesOfSeveralRacksThatGoDownTogetherMayReturn(t *testing.T) {
-	w := newWorld(t, 12, Config{Spares: 4})
-	for _, node := range []int{0, 4, 6} {
-		w.down(node)
-	}
-	w.pass(waits.ScatterGrace / 3)
-	w.state.Nodes[0].Up, w.state.Nodes[4].Up = true, true
-	w.pass(waits.ScatterGrace / 3)
+func TestOnlyAJobThatRunsWaitsForANodeThatIsLikelyToReturn(t *testing.T) {
+	w := newWorld(t, 4, Config{Spares: 1})
+	w.down(0)
+	w.state.Nodes[0].Verdict = pb.NodeStatus_AWAITED
+	w.pass(time.Minute)
 	require.Zero(t, w.kills, w.log)
-	w.pass(waits.ScatterGrace / 2)
-	require.NotZero(t, w.kills, w.log)
+	w.crash()
+	w.wantOn("n3 n1 n2")
 }
 
 func TestAfterTheLeadersDeathOnlyItsRanksMove(t *testing.T) {
@@ -267,7 +275,9 @@ func TestAfterTheLeadersDeathOnlyItsRanksMove(t *testing.T) {
 	w.state.Leader = "n4"
 	for node := range 4 {
 		w.down(node)
+		w.state.Nodes[node].Verdict = pb.NodeStatus_MISSED
 	}
+	w.state.Nodes[3].Verdict = pb.NodeStatus_LOST
 	w.pass(time.Second)
 	for node := range 3 {
 		w.state.Nodes[node].Up = true

@@ -31,19 +31,11 @@ const (
 
 // Telling a dead node from a failed program.
 const (
-	// DownGrace lets an agent dial again before its node counts as dead.
-	DownGrace = 300 * time.Millisecond
-	// SickGrace takes its place on a network that is known to be bad.
-	SickGrace = 30 * time.Second
 	// BlameWait is how long a failed job waits for the leader to name a dead node,
 	// before the failure counts as the program's own.
-	BlameWait = DownGrace + 4*PollEvery
-	// RegroupWait lets the agents find a new leader, which at first has met none.
-	RegroupWait = AskTimeout
-	// StragglerWait is what the rest get, once most have.
-	StragglerWait = RegroupWait / 4
-	// ScatterGrace lets the agents of a running job return to a leader that was cut off, or elect another.
-	ScatterGrace = 3 * RegroupWait
+	BlameWait = 10 * PollEvery
+	// WakeWait lets the agents find each other again, once the whole job has been suspended.
+	WakeWait = AskTimeout
 )
 
 // Telling a hang from a long step.

@@ -43,17 +43,18 @@ type Reporter struct {
 	collector *collect.Collector
 	clock     *timekeeper.Clock
 	storeLog  *storelog.Writer
+	triage    *triage.Triage
 }
 
 // New returns the Reporter of a new leader.
 func New(
 	tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi *confirm.Confirmer,
 	ru *runs.Runs, wk *storework.Work, at *attempts.Attempts, rs *restores.Restores, co *collect.Collector,
-	tk *timekeeper.Clock, sl *storelog.Writer,
+	tk *timekeeper.Clock, sl *storelog.Writer, tr *triage.Triage,
 ) *Reporter {
 	return &Reporter{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, confirmer: wi,
-		runs: ru, work: wk, attempts: at, restores: rs, collector: co, clock: tk, storeLog: sl,
+		runs: ru, work: wk, attempts: at, restores: rs, collector: co, clock: tk, storeLog: sl, triage: tr,
 	}
 }
 
@@ -105,7 +106,7 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 	}
 	s.OnlyDrainFails = s.StoreError != rp.term.StoreError()
 	s.Timesheet, s.StoreSilentMs = rp.clock.Sheet(), rp.storeLog.Silence().Milliseconds()
-	s.TooFewNodes = rp.fleet.Blocker() != ""
+	s.TooFewNodes, s.Regrouping = rp.fleet.Blocker() != "", rp.triage.Regrouping()
 	if s.Waiting == "" && !rp.cat.Recalled {
 		s.Waiting = "giving " + rp.fleet.AwaitedNames() + " time to return with their checkpoints"
 	}
@@ -184,9 +185,9 @@ func (rp *Reporter) nodeStatus(n *fleet.Node) *pb.NodeStatus {
 		Voter: slices.ContainsFunc(rp.roles.Voters(), func(v *pb.Voter) bool { return v.Name == n.Name() && v.Incarnation == n.Hello().Incarnation }),
 	}
 	standing := rp.fleet.Standing(n)
-	s.Sick, s.SickDomain, s.Troubles, s.Heard = fitness.Explain(standing.Sick), standing.Sick.GetDomain(), standing.Troubles, triage.Heard(n)
+	s.Sick, s.SickDomain, s.Troubles = fitness.Explain(standing.Sick), standing.Sick.GetDomain(), standing.Troubles
 	if !n.Live() {
-		s.DownForMs = rp.term.Since(cmp.Or(n.DownSince(), n.Changed())).Milliseconds()
+		s.DownForMs, s.Verdict = rp.triage.DownFor(n).Milliseconds(), rp.triage.Verdict(n)
 	}
 	if r := n.Run(rp.cat.Run.GetId()); r != nil {
 		s.Ranks, s.Connected, s.Died, s.Modes, s.StateBytes = r.Ranks, r.Connected, r.Died, r.Modes, r.StateBytes

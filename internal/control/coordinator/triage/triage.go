@@ -28,6 +28,7 @@ type Triage struct {
 	looked    time.Time
 	mostHeard time.Time               // since when most nodes are up, or zero
 	suspected map[fitness.Subject]int // for their paths, in so many rounds in a row
+	inquest
 }
 
 // New returns the Triage of a new leader.
@@ -38,20 +39,19 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, at *attempts.Attempts)
 // chart is what is kept of one node.
 type chart struct {
 	counted time.Time // the start of its last absence that was looked at
-	heard   bool
+	heard   bool      // it is down only for a bad network: other nodes get its soundings, though not all of them
+	ended   bool      // its kernel refused connections to its port as it went down
 	shutOut time.Time // since when it has been down, while other nodes get all of its soundings
 }
 
 func chartOf(n *fleet.Node) *chart { return fleet.Notes[chart](n) }
-
-// Heard reports whether n is down only for a bad network: other nodes get its soundings, though not all of them.
-func Heard(n *fleet.Node) bool { return !n.Live() && chartOf(n).heard }
 
 // Step makes a round if one is due, and logs what has changed.
 func (tr *Triage) Step() {
 	if tr.mostHeard = term.Earliest(tr.mostHeard, tr.term.Now()); 2*len(tr.fleet.Live()) <= len(tr.fleet.All()) {
 		tr.mostHeard = time.Time{}
 	}
+	tr.followAbsences()
 	if tr.term.Since(tr.looked) < roundEvery {
 		return
 	}

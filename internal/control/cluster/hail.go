@@ -1,0 +1,104 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
+)
+
+// An answer may be late because its process is starved, or because TCP keeps losing one packet, and the leeway is for those.
+// But a host's kernel answers however busy its processes are, and a new connection owes nothing to an old one's losses.
+// So the leader hails the host of an overdue node, and one that gives no sign at all gets none of that leeway.
+
+const (
+	// If a third of all packets are lost each way, hailCalls in a row fail once in a million times.
+	hailCalls = 24
+	// mostHails bounds the leader's descriptors. Further nodes take their turn, or run out of patience first.
+	mostHails = 256
+)
+
+// host is what the leader can learn of a node's machine without the help of its agent.
+type host interface {
+	// quiet reports whether it has acknowledged nothing for that long, though it owes that.
+	quiet(time.Duration) bool
+	// call opens a new connection, and reports whether that has gone unanswered.
+	call(context.Context) (unanswered bool)
+}
+
+// hailer is what all of a leader's hails share.
+type hailer struct {
+	underWay   atomic.Int32
+	leeway     leeway // from hosts that have answered late
+	congestion congestion
+}
+
+// hail follows one node's host.
+type hail struct {
+	*hailer
+	host
+	domain string
+	active atomic.Bool
+	own    leeway
+}
+
+// begin hails the host if it is quiet, unless that is under way. It calls stop if the host stays so for least, or for as long as late hosts foretell.
+func (h *hail) begin(ctx context.Context, least time.Duration, stop func(error)) {
+	if !h.quiet(timing.Glance) || h.active.Swap(true) {
+		return
+	}
+	go func() {
+		defer h.active.Store(false)
+		defer h.underWay.Add(-1)
+		if h.underWay.Add(1) > mostHails {
+			return
+		}
+		if late, heard := h.await(ctx, max(least, h.leeway.get(), h.own.get())); !heard {
+			stop(errSilent)
+		} else if late >= leastLate && ctx.Err() == nil {
+			h.own.raise(leewayFactor * late)
+			h.leeway.raise(leewayFactor * h.congestion.note(h.domain, late))
+		}
+	}()
+}
+
+// await spreads the calls over the wait, and leaves each open to its end. It counts its own turns, not the clock, as the pulse does.
+func (h *hail) await(ctx context.Context, wait time.Duration) (late time.Duration, heard bool) {
+	ctx, answered := context.WithCancel(ctx)
+	defer answered()
+	for range hailCalls {
+		go func() {
+			if !h.call(ctx) {
+				answered()
+			}
+		}()
+		if !rpc.Sleep(ctx, wait/hailCalls) || !h.quiet(timing.Glance+late) {
+			return late, true
+		}
+		late += wait / hailCalls
+	}
+	return late, ctx.Err() != nil
+}
+
+// linkedHost is the far end of a session.
+type linkedHost struct {
+	link    *rpc.Link
+	address string // of its control port
+}
+
+func (h linkedHost) quiet(d time.Duration) bool { return h.link.Unacknowledged(d) }
+
+// call takes a refusal for an answer, and a failure of this node's own for no evidence.
+func (h linkedHost) call(ctx context.Context) bool {
+	conn, err := rpc.Dial(ctx, h.address)
+	if err == nil {
+		conn.Close()
+	}
+	var timeout net.Error
+	return errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH) || errors.As(err, &timeout) && timeout.Timeout()
+}
