@@ -4,6 +4,7 @@
 #
 #   NODES    agents in racks of 32, each with one rank of 16 KiB: 288. Three racks are spares. Allow a core for every 64.
 #   FAULTS   in their order: "killed silent killed-rack silent-rack frozen". A silent node's packets are dropped, and a frozen one's kernel answers.
+#            With "late", two nodes stand still for a moment, so that the leader bears more silence from then on.
 # shellcheck disable=SC1091,SC2154 # like the script tests, it has their library and a directory of its own
 . "$(dirname "$0")/../lib/lib.sh" own-network local
 spares=96 working=$((${NODES:-288} - 96))
@@ -31,6 +32,11 @@ power_cut() {
 rack=0 saves=1
 await has_saved 1
 for fault in ${FAULTS:-killed silent killed-rack silent-rack frozen}; do
+  if [ "$fault" = late ]; then
+    mapfile -t pids < <(processes "node0|node$((working - 1))")
+    for stall in 1.2 1.2 1.2 2.2; do kill -STOP "${pids[@]}" && sleep $stall && kill -CONT "${pids[@]}" && sleep 1.1; done
+    continue
+  fi
   sleep "10.$RANDOM"
   rack=$((rack + 1))
   victims=$(ask status "'|'.join(n['hello']['name'] for n in j['nodes'] if n['hello']['domain'] == 'rack$rack' and n['hello']['name'] != j['leader'])")
