@@ -25,6 +25,7 @@ Open MPI 4, a C compiler, and libfuse with its headers.
 Systems take turns, and the default is kedge:
 
   kedge, kedge:PREFIX          this build, or the one in PREFIX; kedge run gets RUN_FLAGS
+  kedge+keepers                this build, with a small job of keepers between allocations
   files                        blocking restart files, in a relaunch loop
   scr:PREFIX, scr+xor:PREFIX   SCR with partners or with XOR, in the same loop
 

@@ -229,6 +229,9 @@ func (t *trial) measure(ctx context.Context) (*Result, error) {
 	r := &Result{Request: t.Request, Digest: digests[0].Text, Faults: t.strikes, Acts: t.acts, Store: t.storeBytes}
 	r.Rig, r.Spares, r.Packing = "", t.spares(), float64(t.Bytes)*float64(t.Nodes)/float64(max(1, t.lastRead))
 	k, isKedge := t.system.(kedge)
+	if k.smallJobs { // the last allocation has read the keepers
+		r.Packing = 0
+	}
 	if isKedge {
 		r.OwnFigures = k.ownFigures(ctx)
 	}
@@ -241,7 +244,7 @@ func (t *trial) measure(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.add(l, isKedge); isKedge {
+	if r.add(l, isKedge); isKedge && !k.smallJobs {
 		r.Plan = r.planCommand()
 	}
 	return r, nil

@@ -28,15 +28,16 @@ const (
 	// These two take wall time, and no nodes.
 	Queue  Cause = "queue"
 	Person Cause = "waiting for a person"
-	// These two take nodes, and no wall time.
-	Spares   Cause = "spares"
-	FreeCore Cause = "free core"
+	// These take nodes, and no wall time.
+	SmallJobs Cause = "allocation: small jobs"
+	Spares    Cause = "spares"
+	FreeCore  Cause = "free core"
 )
 
 // causes are in the order of a report.
 var causes = []Cause{
 	Pauses, Slowdown, SlowNode, Redone, Noticing, Relaunching, SettingUp, Restoring,
-	Stopping, Starting, FirstLaunch, FirstSetUp, FirstRestore, FreeCore, Spares, Queue, Person,
+	Stopping, Starting, FirstLaunch, FirstSetUp, FirstRestore, SmallJobs, FreeCore, Spares, Queue, Person,
 }
 
 // unscaled are the causes that are mostly fixed delays, and so weigh far more in a campaign than at its site.
@@ -57,15 +58,18 @@ type ledger struct {
 	site     Site
 	stepTime time.Duration // with no library
 
-	lost        map[Cause]time.Duration
-	kept        []keptStep
-	held        time.Duration // the time with an allocation
-	nodeTime    time.Duration // the same, for each of its nodes
-	recoveries  []time.Duration
-	stages      []Recovery // of each
-	allocations int
-	saves       int
-	savesLost   int // the times that a restore did not get the last checkpoint call
+	lost           map[Cause]time.Duration
+	kept           []keptStep
+	held           time.Duration // the time with an allocation
+	nodeTime       time.Duration // the same, for each of its nodes
+	shrunk         time.Duration // the part of held in which most nodes had been given back
+	shrunkNodeTime time.Duration // the part of nodeTime that was spent then
+	smallJobs      time.Duration // and the part that those had
+	recoveries     []time.Duration
+	stages         []Recovery // of each
+	allocations    int
+	saves          int
+	savesLost      int // the times that a restore did not get the last checkpoint call
 
 	now       time.Duration // all before it is booked
 	nodes     int64
@@ -114,6 +118,7 @@ func book(events []event, site Site, stepTime time.Duration) (*ledger, error) {
 		}
 	}
 	l.endRecovery()
+	l.bookKeepers(events, first, last)
 	for _, step := range l.kept {
 		l.lost[step.cause] += step.extra
 	}

@@ -43,10 +43,19 @@ type allocation struct {
 
 // allocate makes new nodes, with empty disks.
 func (t *trial) allocate(ctx context.Context, spares int) (*allocation, error) {
+	racks := make([]int, t.Nodes+spares)
+	for i := range racks {
+		racks[i] = i / t.rackSize()
+	}
+	return t.allocateIn(ctx, racks)
+}
+
+// allocateIn makes a node in each of these racks.
+func (t *trial) allocateIn(ctx context.Context, racks []int) (*allocation, error) {
 	t.allocations++
-	a := &allocation{rig: t.Rig, working: t.Nodes}
-	for i := range t.Nodes + spares {
-		n := &node{name: fmt.Sprintf("a%dn%03d", t.allocations, i), rack: i / t.rackSize()}
+	a := &allocation{rig: t.Rig, working: min(t.Nodes, len(racks))}
+	for i, rack := range racks {
+		n := &node{name: fmt.Sprintf("a%dn%03d", t.allocations, i), rack: rack}
 		n.address = fmt.Sprintf("10.%d.%d.%d", t.allocations, i/250, 1+i%250)
 		a.nodes = append(a.nodes, n)
 		fmt.Fprintln(&t.hosts, n.address, n.name)

@@ -60,13 +60,19 @@ func (r *Result) add(l *ledger, freeCore bool) {
 	r.SavesLost, r.Stages = l.savesLost, l.stages
 	r.WallSeconds, r.HeldSeconds, r.NodeHours = wall.Seconds(), l.held.Seconds(), l.nodeTime.Hours()
 	onWorkingNodes := func(d time.Duration) float64 { return 100 * d.Seconds() * float64(r.Nodes) / l.nodeTime.Seconds() }
+	ofAll := func(nodeTime time.Duration) float64 { return 100 * nodeTime.Seconds() / l.nodeTime.Seconds() }
+	givenBack := onWorkingNodes(l.shrunk) - ofAll(l.shrunkNodeTime)
 	r.Causes = map[Cause]Loss{}
 	for _, cause := range causes {
 		loss := Loss{Seconds: l.lost[cause].Seconds(), Wall: 100 * l.lost[cause].Seconds() / wall.Seconds()}
 		switch cause {
 		case Queue, Person:
 		case Spares:
-			loss.NodeHours = 100 - onWorkingNodes(l.held)
+			loss.NodeHours = 100 - onWorkingNodes(l.held) + givenBack - ofAll(l.smallJobs)
+		case SmallJobs:
+			loss.NodeHours = ofAll(l.smallJobs)
+		case Stopping:
+			loss.NodeHours = onWorkingNodes(l.lost[cause]) - givenBack
 		case FreeCore:
 			if freeCore {
 				loss.NodeHours = onWorkingNodes(l.work()) / nodeCores

@@ -80,7 +80,7 @@ func (t *trial) inRig(ctx context.Context, args ...string) error {
 }
 
 // buildModel links the model with a back end, and with its library if it has one.
-func (t *trial) buildModel(ctx context.Context, backend, prefix, library string) error {
+func (t *trial) buildModel(ctx context.Context, backend, prefix, library string, options ...string) error {
 	args := []string{"mpicc", "-O3", "-Wall", "-Wextra", "-pthread", "-rdynamic", "-o", "bin/" + backend + "-model", "model.c", "idle.c", backend + ".c"}
 	if library != "" {
 		args = append(args, "-isystem", prefix+"/include", "-l"+library)
@@ -88,7 +88,7 @@ func (t *trial) buildModel(ctx context.Context, backend, prefix, library string)
 			args = append(args, "-L"+lib, "-Xlinker", "-rpath="+lib)
 		}
 	}
-	return t.inRig(ctx, append(args, "-lm")...)
+	return t.inRig(ctx, slices.Concat(args, options, []string{"-lm"})...)
 }
 
 func (t *trial) modelArgs() []string {

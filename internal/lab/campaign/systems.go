@@ -1,6 +1,7 @@
 package campaign
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,17 +32,17 @@ type system interface {
 type spec struct{ kind, prefix string }
 
 // headers has the kinds, each with the header that shows where its library is installed.
-var headers = map[string]string{"kedge": "kedge_mpi.h", "files": "", "scr": "scr.h", "scr+xor": "scr.h"}
+var headers = map[string]string{"kedge": "kedge_mpi.h", "kedge+keepers": "kedge_mpi.h", "files": "", "scr": "scr.h", "scr+xor": "scr.h"}
 
 func parseSpec(text string) (s spec, err error) {
 	s.kind, s.prefix, _ = strings.Cut(text, ":")
 	header, known := headers[s.kind]
 	if !known {
-		return s, invalid("%q is no system; they are kedge, kedge:PREFIX, files, scr:PREFIX and scr+xor:PREFIX", text)
+		return s, invalid("%q is no system; they are kedge, kedge:PREFIX, kedge+keepers, files, scr:PREFIX and scr+xor:PREFIX", text)
 	} else if header == "" {
 		return s, nil
 	}
-	if s.kind == "kedge" && s.prefix == "" {
+	if strings.HasPrefix(s.kind, "kedge") && s.prefix == "" {
 		self, err := os.Executable()
 		if err != nil {
 			return s, err
@@ -57,8 +58,8 @@ func parseSpec(text string) (s spec, err error) {
 
 func (t *trial) systemOf(s spec) system {
 	switch s.kind {
-	case "kedge":
-		return kedge{t, s.prefix}
+	case "kedge", "kedge+keepers":
+		return kedge{t, s.prefix, s.kind == "kedge+keepers"}
 	case "files":
 		return files{t}
 	case "scr+xor":
@@ -86,10 +87,11 @@ func (u unbroken) run(ctx context.Context, j *job) error {
 	return u.runLogged(j.command(ctx, u.mpirun("none", j, "--host", strings.Join(names(j.nodes[:j.working]), ","))...))
 }
 
-// kedge is one `kedge run` for each allocation, with the flags that every release has.
+// kedge is one `kedge run` for each allocation, with the flags that every release has. One that can shrink its allocation does.
 type kedge struct {
 	*trial
-	prefix string
+	prefix    string
+	smallJobs bool // the site lets a small job of keepers run beside the large one
 }
 
 func (k kedge) program() string { return filepath.Join(k.prefix, "bin", "kedge") }
@@ -99,18 +101,33 @@ func (k kedge) prepare(ctx context.Context) error {
 	if exec.CommandContext(ctx, k.program(), "init", "--help").Run() == nil { // the first release has no such command
 		made = complete(exec.CommandContext(ctx, k.program(), "init", k.store()))
 	}
-	return errors.Join(made, k.buildModel(ctx, "kedge", k.prefix, ":libkedge.a"))
+	var options []string
+	if header, _ := os.ReadFile(filepath.Join(k.prefix, "include", "kedge.h")); bytes.Contains(header, []byte("kedge_setting_up")) {
+		options = []string{"-DREMEMBERS_SET_UP"}
+	}
+	return errors.Join(made, k.buildModel(ctx, "kedge", k.prefix, ":libkedge.a", options...))
 }
 
 func (k kedge) run(ctx context.Context, j *job) error {
+	args := []string{"--spares", fmt.Sprint(len(j.nodes) - j.working)}
+	// Under Slurm that is the default, but on this scale no drain is long enough to repay the calls.
+	if help, _ := exec.CommandContext(ctx, k.program(), "run", "--help").Output(); bytes.Contains(help, []byte("--shrink")) {
+		args = append(args, "--shrink", fmt.Sprint(k.keeperCount()))
+	}
+	return k.kedgeRun(ctx, j, slices.Concat(args, k.RunArgs, []string{"--"}, k.mpirun("kedge", j))...)
+}
+
+// kedgeRun runs `kedge run` on a job's nodes, with some more arguments.
+func (k kedge) kedgeRun(ctx context.Context, j *job, more ...string) error {
 	var topology strings.Builder
 	for _, n := range j.nodes {
 		fmt.Fprintf(&topology, "%s row%d/rack%d\n", n.name, n.row(), n.rack)
 	}
-	if err := os.WriteFile(k.path("racks"), []byte(topology.String()), 0o600); err != nil {
+	racks := k.path("racks-" + j.nodes[0].name)
+	if err := os.WriteFile(racks, []byte(topology.String()), 0o600); err != nil {
 		return err
 	}
-	agent := []string{"--topology", k.path("racks"), "--socket", k.path("memory", "socket"), "--interval", k.interval().String()}
+	agent := []string{"--topology", racks, "--socket", k.path("memory", "socket"), "--interval", k.interval().String()}
 	if k.schedule.Diskless {
 		agent = append(agent, "--diskless")
 	} else {
@@ -118,23 +135,30 @@ func (k kedge) run(ctx context.Context, j *job) error {
 	}
 	args := []string{
 		k.program(), "run", "--store", k.store(), "--hosts", strings.Join(names(j.nodes), ","), "--shell", "campaign-ssh",
-		"--spares", fmt.Sprint(len(j.nodes) - j.working), "--deadline", time.Until(j.deadline).Round(time.Millisecond).String(),
-		"--agent", shellquote.Join(agent...), "--agent-log", k.recordPath("agents.log"),
+		"--deadline", time.Until(j.deadline).Round(time.Millisecond).String(), "--agent", shellquote.Join(agent...), "--agent-log", k.recordPath("agents.log"),
 	}
 	if k.schedule.has(TooMany) { // the default would outlast the allocation
 		args = append(args, "--node-wait", k.site.NodeWait.String())
 	}
-	cmd := j.command(ctx, slices.Concat(args, k.RunArgs, []string{"--"}, k.mpirun("kedge", j))...)
+	output, input, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	cmd := j.command(ctx, append(args, more...)...)
 	cmd.Env = append(cmd.Env, "KEDGE_SNAPSHOT=copy") // few sites allow copy-on-write
-	cmd.Stdout, cmd.Stderr = k.log, k.log
-	if err := cmd.Start(); err != nil {
+	cmd.Stdout, cmd.Stderr = input, input
+	if err := errors.Join(cmd.Start(), input.Close()); err != nil {
 		return err
 	}
+	followed := make(chan error, 1)
+	go func() { followed <- k.followLog(j, output) }()
 	defer context.AfterFunc(j.warned, func() { _ = cmd.Process.Signal(syscall.SIGTERM) })()
-	if err := cmd.Wait(); cmd.ProcessState.ExitCode() != int(supervisor.Stopped) {
-		return err
+	if err = cmd.Wait(); cmd.ProcessState.ExitCode() == int(supervisor.Stopped) {
+		err = nil
 	}
-	return nil
+	// A shell to a silent node may keep the pipe open.
+	return errors.Join(err, output.SetReadDeadline(time.Now().Add(10*time.Millisecond)), <-followed)
 }
 
 // ownFigures returns what `kedge status` says of the job's runtime, if this release says anything.

@@ -39,6 +39,8 @@ type trial struct {
 
 	allocations int
 	hosts       strings.Builder // as in /etc/hosts
+	keepers     *smallJob       // the last
+	releasedAt  time.Time
 	strikes     []Strike
 	acts        []Act
 	storeBytes  StoreBytes
@@ -81,7 +83,8 @@ func (t *trial) campaign(ctx context.Context) error {
 			}
 		}
 	}
-	return t.hold(ctx, t.system, &round{}, t.site.Allocation, append(t.modelArgs(), "steps=1"))
+	err := t.hold(ctx, t.system, &round{}, t.site.Allocation, append(t.modelArgs(), "steps=1"))
+	return errors.Join(err, t.keepers.end())
 }
 
 // runUnbroken makes so many steps with no library and no faults. It returns the time of a step, and the digest.
@@ -106,6 +109,9 @@ func (t *trial) hold(ctx context.Context, s system, r *round, limit time.Duratio
 	if err != nil {
 		return err
 	}
+	if t.keepers.isRunning() { // the wait is only charged otherwise, but they hold nodes and drain meanwhile
+		rpc.Sleep(ctx, time.Until(t.releasedAt.Add(t.site.Queue)))
+	}
 	began := time.Now()
 	j := &job{allocation: a, model: model, deadline: began.Add(limit)}
 	held, cancel := context.WithDeadlineCause(ctx, j.deadline, errTimeLimit)
@@ -116,6 +122,12 @@ func (t *trial) hold(ctx context.Context, s system, r *round, limit time.Duratio
 	t.say("allocation %d has %d nodes for %v", t.allocations, len(a.nodes), limit.Round(time.Second))
 	t.clock.note(event{Kind: granted, N: int64(len(a.nodes))})
 
+	var keepers *smallJob
+	if k, isKedge := s.(kedge); isKedge && k.smallJobs && len(r.faults) > 0 {
+		if keepers, err = k.queueKeepers(ctx, held, j.deadline); err != nil {
+			return err
+		}
+	}
 	inflicted, watched := make(chan error, 1), make(chan bool, 1)
 	go func() { inflicted <- t.inflict(held, j, r) }()
 	go func() { watched <- t.watch(held, j) }()
@@ -126,8 +138,12 @@ func (t *trial) hold(ctx context.Context, s system, r *round, limit time.Duratio
 	byScheduler := context.Cause(held)
 	j.end(nil)
 	t.clock.note(event{Kind: released})
-	r.used += time.Since(began)
+	r.used, t.releasedAt = r.used+time.Since(began), time.Now()
 	err, attended := <-inflicted, <-watched
+	if keepers != nil {
+		err, t.keepers = errors.Join(err, t.keepers.end()), keepers
+		err = errors.Join(err, t.strikeKeeper(r))
+	}
 	switch {
 	case byScheduler != nil:
 		t.say("the scheduler ends the allocation: %v", byScheduler)

@@ -27,12 +27,12 @@ static const uint64_t NOISY = 0xff;
 
 int rank, size;
 struct progress progress;
-uint64_t *words;
-size_t word_count;
+uint64_t *words, *weights;
+size_t word_count, weight_count;
 
 static char **arguments, host[64];
 static int clock_fd;
-static uint64_t mesh; /* the result of the set-up */
+static uint64_t mesh; /* sums up the weights */
 static double step_ends, worked_since_save, save_cost;
 
 /* What each rank sends to all in a step. */
@@ -100,12 +100,25 @@ static void fill(void) {
   for (size_t i = 0; i < word_count; i++) words[i] = sample[(first + i) % count];
 }
 
+/* A library can spare a relaunch four fifths of the set-up, whose results are a quarter as large as the state. */
+static const double SPARABLE = 0.8;
+
+void compute_weights(void) {
+  double began = now();
+  for (size_t i = 0; i < weight_count; i++) weights[i] = scramble(word_count + i);
+  sleep_until(began + SPARABLE * number("set-up"));
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
+__attribute__((weak)) void backend_set_up(void) { compute_weights(); }
+
 static void set_up(void) {
   double began = now();
   fill();
-  mesh = scramble(word_count);
-  sleep_until(began + number("set-up"));
-  MPI_Barrier(MPI_COMM_WORLD);
+  require((weights = calloc(weight_count = word_count / 4, sizeof *weights)), "out of memory");
+  sleep_until(began + (1 - SPARABLE) * number("set-up"));
+  backend_set_up();
+  for (size_t i = 0; i < weight_count; i++) mesh = scramble(mesh + weights[i]);
 }
 
 bool state_write(const char *path) {

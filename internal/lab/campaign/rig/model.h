@@ -14,6 +14,10 @@ extern struct progress {
 } progress;
 extern uint64_t *words;
 extern size_t word_count;
+/* The costly results of the set-up, and what makes them. */
+extern uint64_t *weights;
+extern size_t weight_count;
+void compute_weights(void);
 
 /* The value of an argument NAME=VALUE. One that is missing is empty, or 0. */
 const char *setting(const char *name);
@@ -32,6 +36,8 @@ enum { CHECKPOINT = 1, STOP = 2 };
 unsigned own_advice(void);
 
 /* The back end. Every rank makes every call, and the advice of rank 0 counts. */
+/* Fills the weights. It comes first, and by default it computes them. */
+void backend_set_up(void);
 void backend_open(void);
 /* Leaves the state alone if there is no checkpoint. */
 void backend_restore(void);
