@@ -65,7 +65,8 @@ func TestAHailOutlastsTheLossOfAThirdOfAllPackets(t *testing.T) {
 		host := &fakeHost{loses: func() bool {
 			mu.Lock()
 			defer mu.Unlock()
-			return random.IntN(3) == 0 || random.IntN(3) == 0
+			there, back := random.IntN(3), random.IntN(3)
+			return there == 0 || back == 0
 		}}
 		for range 20_000 {
 			require.Zero(t, endsAfter(&hail{hailer: &hailer{}, host: host}))
