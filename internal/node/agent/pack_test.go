@@ -79,3 +79,30 @@ func TestADamagedCompressedChunkIsNeitherServedNorDrained(t *testing.T) {
 		partner = s.start("partner")
 	}
 }
+
+// A restore unpacks a shard in its buffer, which is then the nearest copy for a drain, a repair and a peer.
+func TestWhatARestoreHasUnpackedIsPackedAgain(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*Config){"disk": func(*Config) {}, "diskless": diskless} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, data := newSite(t), ocean(1)
+			owner, partner, spare := s.start("owner", change), s.start("partner", change), s.start("spare", change)
+			b := saveAndEnd(t, data, owner, partner)
+			for _, n := range []*node{owner, spare} {
+				_, _, err := n.restore(t, &pb.Source{Bundle: b, Holders: peers(partner)})
+				require.NoError(t, err)
+			}
+			heir := s.start("heir", change)
+			for n, from := range map[*node]*node{spare: partner, heir: owner} {
+				require.Empty(t, n.do(t, &pb.Task{Kind: pb.Task_FETCH, Source: &pb.Source{Bundle: b, Holders: peers(from)}}).Error)
+				if name == "disk" {
+					assert.InEpsilon(t, shardBytes/2, n.Report().Usage.DiskUsed, 0.1, n.peer.Name)
+				}
+			}
+			for _, n := range []*node{owner, spare, heir} {
+				assert.InEpsilon(t, shardBytes/2, n.drain(t, &pb.Source{Bundle: b}).StoredBytes, 0.1, n.peer.Name)
+			}
+		})
+	}
+}

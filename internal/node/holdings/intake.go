@@ -9,7 +9,6 @@ import (
 
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/node/transfer"
 )
@@ -160,23 +159,9 @@ func (in *Intake) Put(ctx context.Context, c transfer.Chunk, read func([]byte) e
 
 // Copy is Put for a chunk of x that is at hand.
 func (in *Intake) Copy(ctx context.Context, x *bundle.Index, ref bundle.Ref, chunk bundle.Sealed) error {
-	return in.put(ctx, ChunkOf(x, ref, chunk), func(dst []byte) (bundle.Sealed, error) { return chunk.CopyTo(dst), nil })
-}
-
-// CopyPacked is Copy for a chunk that may come from a restored buffer, where it lies raw. A diskless node has room only for it packed.
-func (in *Intake) CopyPacked(ctx context.Context, x *bundle.Index, ref bundle.Ref, chunk bundle.Sealed) error {
-	if in.set.Disk != nil || chunk.Form().Codec != codec.Raw {
-		return in.Copy(ctx, x, ref, chunk)
-	}
-	room, release, err := in.set.Pool.Rooms.Take()
-	if err != nil {
-		return err
-	}
-	defer release()
-	if packed, fault := bundle.Pack(chunk.Bytes(), room, nil); fault == nil { // or else it stays raw
-		chunk = packed
-	}
-	return in.Copy(ctx, x, ref, chunk)
+	return in.set.WithPacked(chunk, func(chunk bundle.Sealed) error {
+		return in.put(ctx, ChunkOf(x, ref, chunk), func(dst []byte) (bundle.Sealed, error) { return chunk.CopyTo(dst), nil })
+	})
 }
 
 func (in *Intake) put(ctx context.Context, c transfer.Chunk, fill tier.Fill) error {

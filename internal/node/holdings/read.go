@@ -139,6 +139,24 @@ func (set *Set) Seal(x *bundle.Index, ref bundle.Ref, p bundle.Packed) (bundle.S
 	return x.Seal(ref, p, trial)
 }
 
+// WithPacked calls use with the chunk in the form in which it is kept. Whatever has been read from a buffer that a restore
+// has unpacked is raw, and would take twice the room and time in a copy or in the store.
+func (set *Set) WithPacked(chunk bundle.Sealed, use func(bundle.Sealed) error) error {
+	if chunk.Form().Codec != codec.Raw {
+		return use(chunk)
+	}
+	room, release, err := set.Pool.Rooms.Take()
+	if err != nil {
+		return err
+	}
+	defer release()
+	packed, _ := bundle.Pack(chunk.Bytes(), room, nil) // after a fault it stays raw
+	if packed.Hash() != chunk.Hash() {
+		return errors.New("a chunk changed after it was verified; check this node's memory")
+	}
+	return use(packed)
+}
+
 // DiskError counts a file that is gone or unreadable as corrupt, since asking again will not help.
 func DiskError(err error) error {
 	switch fault := vfs.Classify(err); {

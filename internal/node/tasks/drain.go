@@ -267,11 +267,13 @@ func (d *drain) fromHere(ctx context.Context, a *ahead) (chunk bundle.Sealed, re
 }
 
 func (d *drain) put(ref bundle.Ref, chunk bundle.Sealed) error {
-	return d.file.append(chunk.Bytes(), func(offset int64) {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.places[ref] = bundle.Place{Offset: offset, Form: chunk.Form()}
-		d.covered += int64(d.x.Len(ref))
+	return d.set.held.WithPacked(chunk, func(chunk bundle.Sealed) error {
+		return d.file.append(chunk.Bytes(), func(offset int64) {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.places[ref] = bundle.Place{Offset: offset, Form: chunk.Form()}
+			d.covered += int64(d.x.Len(ref))
+		})
 	})
 }
 

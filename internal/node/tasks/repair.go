@@ -50,7 +50,7 @@ func (t *task) fetch(ctx context.Context) (err error) {
 		r.Workers = max(r.Workers, min(runtime.GOMAXPROCS(0)/sizing.KeeperFetches, t.set.Sched.Need(x.Bytes()).Workers()))
 	}
 	err = r.Read(ctx, &restore.Order{Refs: x.Refs(), Sealed: func(ref bundle.Ref, chunk bundle.Sealed) error {
-		return in.CopyPacked(ctx, x, ref, chunk)
+		return in.Copy(ctx, x, ref, chunk)
 	}})
 	if err != nil {
 		return err
