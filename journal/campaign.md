@@ -63,7 +63,7 @@ On the hard schedule 0.6.0 lost 75.9%, and needed a person for the slow node and
 **0.1.0 loses less than 0.6.0.** We saw these causes, and have mended none.
 
 1. A new allocation waits 9.5 s for the old lease, even after an orderly stop, where 0.1.0 waits 4.7 s. `kedge run` also exits 3 s late if a node is silent. Neither matters at a site.
-2. The last allocation read a 1.55th of the state from the store, where 0.1.0 read a 1.91th. Some bundles lay in the store almost unpacked, that were half the size in the next checkpoint. We did not find why.
+2. The last allocation read a 1.55th of the state from the store, where 0.1.0 read a 1.91th. Some bundles lay in the store almost unpacked, that were half the size in the next checkpoint. They were [those of a restored checkpoint](leads.md#repeated-and-fixed), which has been mended since.
 3. When the store is the bottleneck, the larger bundles are written two or three times at once, apparently by hedging. A drain of 6.7 s took 7.5 to 12 s on 64 nodes, and 12 to 23 s on 16.
 
 The last two would matter at a site.

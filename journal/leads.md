@@ -8,7 +8,6 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 ### Seen since release 0.6.0
 
-- In [campaigns](campaign.md#results), some bundles reach the store almost unpacked.
 - A drain or a cold restore misses 90% of the store's rate if it is short and its one server has a low knee, or if stripes with a knee hide behind one address: [gateways](gateways.md).
 - One recovery in five campaigns of this build took 37 s, where the worst of 0.6.0's three was 7.2 s. One after a cut rack in the scenario `watch-prunes` took 26 s, against about 6 in the others. Neither was traced.
 - A failure [costs more than in 0.6.0](what-the-rules-for-outputs-cost.md) for each GiB in a file of `--output`.
@@ -55,6 +54,7 @@ Each test failed before its fix.
 | A rank heard that a mended checkpoint was durable while the store log still called it damaged. | The rank waits for the log, as `kedge drain --wait` does. | `TestARankHearsOfAMendingOnlyOnceTheStoreLogHasIt` |
 | A program that closed Kedge and opened it again replaced its own run, if one rank's last call was late. | The next run waits while the last has ranks, and none has died. | `TestAProgramThatOpensKedgeAgainWaitsForItsOwnLateRank` |
 | A node's old record of a deleted checkpoint came back as lost. | The log keeps the ID of the newest deleted one. An older record that is not whole is not listed. The first fix deleted it, and so broke retention in 11 of the simulation's 600 seeds. | `TestAnOldRecordOfADeletedCheckpointIsNotListedAsLost` |
+| In campaigns, some bundles reached the store almost unpacked. They were of a checkpoint that had been restored, which unpacks it in its buffer, and drains, repairs and peers read that first. The codec was the first suspect, but none of 9,000 chunks of that data stayed raw. | A copy and a drain pack whatever comes raw. A spare with a disk pays for that once, with about 0.7 s of a core for each GiB, and writes half as much. | `TestWhatARestoreHasUnpackedIsPackedAgain` |
 | `kedge verify` said that a node does not hold a bundle. | A check is left out if its node has given the copy up since it was queued. A copy that goes during its own check is still reported. | `TestVerifyDoesNotAskForACopyThatHasGoneSinceItBegan` |
 | A check that waited 30 s behind others on its node counted as failed. | Their progress counts for it until it begins. | `TestACheckThatWaitsBehindOthersOnItsNodeHasNotStalled` |
 | `kedge events --follow` missed events after a backup was put back. | It tells epochs apart by their nonces. | `TestAFollowerMissesNoEventsAfterABackupIsPutBack` |
