@@ -11,7 +11,6 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - A drain or a cold restore misses 90% of the store's rate if it is short and its one server has a low knee, or if stripes with a knee hide behind one address: [gateways](gateways.md).
 - One recovery in five campaigns of this build took 37 s, where the worst of 0.6.0's three was 7.2 s. One after a cut rack in the scenario `watch-prunes` took 26 s, against about 6 in the others. Neither was traced.
 - A failure [costs more than in 0.6.0](what-the-rules-for-outputs-cost.md) for each GiB in a file of `--output`.
-- With the data traffic of two of five racks cut, some nodes had no partner that they could reach, and nothing was saved within the trial's 60 s. With rows, saving resumed after 31 s. It was not traced.
 - A SIGTERM to `kedge run` alone ends a chain and sends no event. Two bad nodes that get the same ranks in alternate allocations clear each other, which costs two relaunches in each: [the trials of the launcher](breaking-the-launcher.md).
 - A diskless spare that was full before an outage of the store may fail a restore until the store is back. That comes from reading.
 - Above 32,768 ranks on nodes of mixed sizes, Slurm may place a script's steps differently if their `-c` differs, and so part ranks from their `kedge files` directories. The manual says so, and nothing refuses it.

@@ -94,7 +94,7 @@ func (at *Attempts) noteUnsent(a *Attempt, room Room) {
 		if room.FullFor(p, t.called) != nil {
 			continue
 		}
-		if at.roles.NoteWalled(p.Node); counts {
+		if at.roles.NoteWalled(p.Node, 2*while); counts {
 			p.Node.CountLate()
 			t.blamed = at.term.Now()
 		}

@@ -106,28 +106,6 @@ func (ro *Roles) pair() {
 	ro.addLastResorts()
 }
 
-// NoteWalled takes in that n's copies reach none of its partners.
-func (ro *Roles) NoteWalled(n *fleet.Node) {
-	ro.misplaced, roleOf(n).walled = ro.misplaced || !roleOf(n).walled, true
-}
-
-// addLastResorts gives each such node a further hedge in the leader's domain, if it has no partner there.
-// The soundings do not show a firewall for connections, but the node's session shows that there is none on that way.
-func (ro *Roles) addLastResorts() {
-	self := ro.fleet.Self()
-	atHome := func(n *fleet.Node) bool { return self != nil && n.Domain() == self.Domain() }
-	home := slices.DeleteFunc(slices.Clone(ro.fleet.Live()), func(n *fleet.Node) bool {
-		return !atHome(n) || n.DiskTrouble() || !ro.fleet.Standing(n).TakesCopies()
-	})
-	given := 0
-	for _, n := range ro.fleet.Live() {
-		if r := roleOf(n); r.walled && len(home) > 0 && !atHome(n) && !slices.ContainsFunc(r.partners, atHome) {
-			r.partners = append(r.partners, home[given%len(home)])
-			given++
-		}
-	}
-}
-
 // avoidCuts gives the nodes that are cut off from some domains their partners among the rest, if those are enough.
 func (ro *Roles) avoidCuts(nodes []placement.Node, partners map[string][]string) {
 	apart := func(n placement.Node) []string { return ro.fleet.Standing(ro.fleet.Named(n.Name)).Sick.GetApart() }

@@ -63,7 +63,7 @@ type role struct {
 	sounded      []*fleet.Node
 	room         int64 // see steadyRoom
 	holdsRecords bool
-	walled       bool // its copies have once reached none of its partners
+	walled       walled
 }
 
 func roleOf(n *fleet.Node) *role { return fleet.Notes[role](n) }
