@@ -34,6 +34,7 @@ type Config struct {
 	Mode   string
 	Drain  bool
 	Pace   time.Duration
+	SetUp  time.Duration // if it is not 0, Kedge remembers the sea floor
 	Hosts  []string
 	Port   int
 }
@@ -54,6 +55,7 @@ func (cfg *Config) Bind(flags *pflag.FlagSet) {
 	flags.StringVar(&cfg.Mode, "mode", cfg.Mode, "auto, cow, deferred or copy; files for blocking writes to KEDGE_STORE; none for no checkpoints")
 	flags.BoolVar(&cfg.Drain, "drain", cfg.Drain, "wait for the last checkpoint to be durable, not only saved")
 	flags.DurationVar(&cfg.Pace, "pace", cfg.Pace, "sleep this long in each step, to stand for a larger model")
+	flags.DurationVar(&cfg.SetUp, "set-up", cfg.SetUp, "sleep this long while making the sea floor, and have Kedge remember that for a relaunch")
 	flags.StringSliceVar(&cfg.Hosts, "hosts", cfg.Hosts, "the machines that the ranks fill in blocks (default: all are on this one)")
 	flags.IntVar(&cfg.Port, "port", cfg.Port, "with --hosts, rank r listens on this port plus r")
 }
@@ -64,6 +66,9 @@ func (cfg Config) Args() []string {
 	cfg.Bind(flags)
 	flags.VisitAll(func(flag *pflag.Flag) {
 		value := flag.Value.String()
+		if flag.Name == "set-up" && cfg.SetUp == 0 { // an earlier release may run the rank
+			return
+		}
 		if list, ok := flag.Value.(pflag.SliceValue); ok {
 			value = strings.Join(list.GetSlice(), ",")
 		}
@@ -82,8 +87,8 @@ func (cfg Config) Check(size int) error {
 			cfg.Width, cfg.Height, minSide, maxSide, maxCells)
 	case cfg.Height < size:
 		return errcode.New(errcode.Invalid, "%d ranks cannot share %d rows; raise --height", size, cfg.Height)
-	case min(cfg.Steps, cfg.Every, cfg.StopAt, int64(cfg.Pace)) < 0:
-		return errcode.New(errcode.Invalid, "--steps, --every, --stop-at and --pace cannot be negative")
+	case min(cfg.Steps, cfg.Every, cfg.StopAt, int64(cfg.Pace), int64(cfg.SetUp)) < 0:
+		return errcode.New(errcode.Invalid, "--steps, --every, --stop-at, --pace and --set-up cannot be negative")
 	case cfg.Mode == None && cfg.StopAt > 0:
 		return errcode.New(errcode.Invalid, "--mode none cannot take the last checkpoint that --stop-at needs; leave out one of them")
 	case cfg.Mode == Files && cfg.Every == 0:

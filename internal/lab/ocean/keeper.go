@@ -16,6 +16,8 @@ import (
 
 // keeper is a way to checkpoint. Every rank makes the same calls.
 type keeper interface {
+	// setUp fills depth, by compute unless it is recalled.
+	setUp(depth []float32, compute func()) (recalled bool, err error)
 	// restore returns client.ErrNone if there is nothing to restore.
 	restore() (client.Info, error)
 	// checkpoint may return client.ErrSkipped. A required one waits for room,
@@ -29,6 +31,11 @@ type keeper interface {
 
 // noKeeper takes no checkpoints.
 type noKeeper struct{}
+
+func (noKeeper) setUp(_ []float32, compute func()) (bool, error) {
+	compute()
+	return false, nil
+}
 
 func (noKeeper) restore() (client.Info, error)      { return client.Info{}, client.ErrNone }
 func (noKeeper) checkpoint(int64, bool, bool) error { return nil }
@@ -72,6 +79,18 @@ func openKedge(cfg Config, m *Model, rank, size int) (keeper, error) {
 		k.level = client.Durable
 	}
 	return k, nil
+}
+
+// setUp needs no key, since the sea floor follows from the arguments.
+func (k *kedgeKeeper) setUp(depth []float32, compute func()) (recalled bool, err error) {
+	err = k.client.SetUp("", 0, func(results client.Results) error {
+		if recalled = results.Recalled; !recalled {
+			compute()
+		}
+		results.Field("depth", depth)
+		return nil
+	})
+	return recalled, err
 }
 
 func (k *kedgeKeeper) restore() (client.Info, error) {

@@ -59,6 +59,15 @@ type Model struct {
 
 // NewModel returns a rank's strip at step 0.
 func NewModel(g Grid, rank, size int) (*Model, error) {
+	m, err := emptyModel(g, rank, size)
+	if err == nil {
+		m.shapeSeabed()
+		m.stir()
+	}
+	return m, err
+}
+
+func emptyModel(g Grid, rank, size int) (*Model, error) {
 	m := &Model{grid: g, southV: make([]float64, g.Width), northEta: make([]float64, g.Width), northU: make([]float64, g.Width)}
 	m.first, m.rows = g.strip(rank, size)
 	for _, field := range []*[]float64{&m.eta, &m.u, &m.v} {
@@ -68,7 +77,13 @@ func NewModel(g Grid, rank, size int) (*Model, error) {
 		}
 	}
 	m.depth = make([]float32, (m.rows+2)*g.Width)
-	seabed, swell, heights := newLandscape(g, 2), newLandscape(g, 3), make([]float64, g.Width)
+	return m, nil
+}
+
+// shapeSeabed is the model's set-up.
+func (m *Model) shapeSeabed() {
+	g := m.grid
+	seabed, heights := newLandscape(g, 2), make([]float64, g.Width)
 	for j := -1; j <= m.rows; j++ {
 		if y := m.first + j; y > 0 && y < g.Height-1 {
 			seabed.row(y, heights)
@@ -80,6 +95,12 @@ func NewModel(g Grid, rank, size int) (*Model, error) {
 			}
 		}
 	}
+}
+
+// stir gives the sea its first state.
+func (m *Model) stir() {
+	g := m.grid
+	swell, heights := newLandscape(g, 3), make([]float64, g.Width)
 	for j := range m.rows {
 		swell.row(m.first+j, heights)
 		ripples := rand.NewPCG(g.Seed, uint64(4+m.first+j))
@@ -90,7 +111,6 @@ func NewModel(g Grid, rank, size int) (*Model, error) {
 			}
 		}
 	}
-	return m, nil
 }
 
 // Fields returns the state.

@@ -18,6 +18,7 @@ import (
 
 // The kinds of Event.
 const (
+	SetUp      = "set-up"     // with --set-up; Detail is "computed" or "recalled", and Seconds is the slowest rank's
 	Started    = "started"    // from step 0, or with ID from a checkpoint; Seconds is the slowest rank's restore
 	Stepped    = "stepped"    // the first step of this run is done
 	Checkpoint = "checkpoint" // Seconds is the slowest rank's pause
@@ -94,7 +95,7 @@ func (r *runner) run(ctx context.Context, abort func(error)) (err error) {
 	if r.peers, err = meet(ctx, book, r.rank, abort); err != nil {
 		return err
 	}
-	if r.model, err = NewModel(r.cfg.Grid, r.rank, r.size); err != nil {
+	if r.model, err = emptyModel(r.cfg.Grid, r.rank, r.size); err != nil {
 		return err
 	}
 	switch r.cfg.Mode {
@@ -106,6 +107,9 @@ func (r *runner) run(ctx context.Context, abort func(error)) (err error) {
 		r.keeper, err = openKedge(r.cfg, r.model, r.rank, r.size)
 	}
 	if err != nil {
+		return err
+	}
+	if err := r.setUp(); err != nil {
 		return err
 	}
 	step, err := r.start()
@@ -123,6 +127,25 @@ func (r *runner) run(ctx context.Context, abort func(error)) (err error) {
 	end.Digest = fmt.Sprintf("%016x", digest)
 	r.peers.leave()
 	return errors.Join(r.emit(end), r.keeper.close())
+}
+
+func (r *runner) setUp() error {
+	defer r.model.stir()
+	if r.cfg.SetUp == 0 {
+		r.model.shapeSeabed()
+		return nil
+	}
+	began := time.Now()
+	recalled, err := r.keeper.setUp(r.model.depth, func() {
+		r.model.shapeSeabed()
+		time.Sleep(r.cfg.SetUp)
+	})
+	if err != nil {
+		return err
+	}
+	event := Event{Kind: SetUp, Detail: map[bool]string{true: "recalled", false: "computed"}[recalled]}
+	event.Seconds, err = r.slowest(began)
+	return errors.Join(err, r.emit(event))
 }
 
 // start returns the step that the state is at.
