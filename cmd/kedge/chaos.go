@@ -111,6 +111,7 @@ Ranks need no launcher and no shared files. To relaunch, start them all with a n
 	flags.DurationVar(&config.BarrierEvery, "barrier-every", 100*time.Millisecond, "how long a rank sleeps between barriers")
 	flags.Uint64Var(&config.Grid, "grid", 0, "hold blocks of global arrays, in the layout with this number; later runs may change it, and --size")
 	flags.Int64Var(&config.NaNsFrom, "nans-from", 0, "with --grid: gain NaNs at this step")
+	flags.StringVar(&config.SetUps, "set-ups", "", "have a remembered set-up, whose keys are in this directory")
 	flags.BoolVar(&config.ByValue, "by-value", false, "save and load as Fortran and Python do")
 	flags.BoolVar(&config.Spin, "spin", false, "bind to one core, and keep it busy")
 	return rank

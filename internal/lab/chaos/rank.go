@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"time"
@@ -43,6 +45,7 @@ type Rank struct {
 	ByValue      bool   // it saves and loads as Fortran and Python do, and protects nothing
 	Spin         bool   // keep one core busy
 	Outputs      string // if not empty, the directory of the ranks' outputs
+	SetUps       string // if not empty, it has a remembered set-up, which the files in this directory steer
 }
 
 // The ways in which a rank can start.
@@ -71,6 +74,9 @@ type recordingRank struct {
 // Main restores the newest checkpoint, if any, and steps on from it until Steps
 // are done, ctx ends or a newer run takes over.
 func (cfg Rank) Main(ctx context.Context, out io.Writer) (err error) {
+	if cfg.SetUps != "" { // a set-up is recalled only with the same arguments
+		cfg.Run, cfg.Node = os.Getenv("KEDGE_RUN"), filepath.Base(os.Getenv("KEDGE_SOCKET"))
+	}
 	if cfg.Run == "" || cfg.Rank < 0 || cfg.Rank >= cfg.Size {
 		return errcode.New(errcode.Invalid, "a rank needs --run, and a --rank from 0 to below --size")
 	}
@@ -118,6 +124,9 @@ func (r *recordingRank) live() (err error) {
 	}
 	if err := r.open(); err != nil {
 		return fmt.Errorf("open: %w", err)
+	}
+	if err := r.setUp(); err != nil {
+		return fmt.Errorf("set-up: %w", err)
 	}
 	if err := r.protect(); err != nil {
 		return err

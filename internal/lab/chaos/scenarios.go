@@ -129,6 +129,7 @@ func scenarios() []scenario {
 		scenario{name: "stranded-pins", script: strandedPins, flags: slowDrains},
 		scenario{name: "exit-status", script: exitStatus, plainStore: true, layout: []int{1, 1, 1, 1, 1}, ranks: 2},
 		scenario{name: "bad-node", script: badNode, layout: []int{2, 2, 2}, bytes: 256 << 10},
+		scenario{name: "set-up", script: rememberedSetUp, layout: []int{1, 1, 1, 1, 1}, bytes: 256 << 10, defaultCaps: true},
 		scenario{name: "fewer-nodes", script: fewerNodes, layout: []int{2, 2, 2}, reshards: true},
 		scenario{name: "hung-disk", script: hungDisk, root: true},
 		scenario{name: "slow-disk", script: backToBack(slowDisk), root: true, defaultCaps: true},

@@ -16,6 +16,7 @@ type Op string
 // What a rank does. Run and Rank are set in each.
 const (
 	Open       Op = "open"       // Size, Node, Domain
+	SetUp      Op = "set-up"     // Note is the run that computed what it has
 	Probe      Op = "probe"      // ID, Step
 	Restore    Op = "restore"    // ID, Step, and the Digest of what came back
 	Checkpoint Op = "checkpoint" // Step, Pinned, Replaces, and the Digest at the call; returns once every byte is rewritten

@@ -170,7 +170,7 @@ func skipTorn(line []byte) []byte {
 }
 
 var (
-	knownOps = []Op{Open, Probe, Restore, Checkpoint, Saved, Durable, Skip, Rows, Final, Exit, List, Pin, Unpin, Rollback, Verify,
+	knownOps = []Op{Open, SetUp, Probe, Restore, Checkpoint, Saved, Durable, Skip, Rows, Final, Exit, List, Pin, Unpin, Rollback, Verify,
 		Drain, Arrays, Rule, Wrote, Marked, Resumed, Reset, Recover, Header, Node, Fault, Stop, Ended, Repaired, Whole, Sample, Steady, Reference, Foreign, Spared, HandOver, Released, Intrusion, Crash, Await, Status, Grey}
 	knownHarms = []Harm{Kill, Wipe, Freeze, Cut, Corrupt, Backup, Slow, Full, StopRank, Clock}
 )
