@@ -25,3 +25,7 @@ None of these was built.
 ## Speed
 
 The ocean model's 1.5 GiB, in one bundle of 891 MiB, took 2.1 to 2.3 s in three runs, with the reading back. `cp -r` and a sync took 0.7 to 3.3 s, in turns with it. The machine had a load of 50 on 32 cores, so this only shows that the disk sets the pace. Nothing larger was timed.
+
+## What a tester found
+
+A model that had not written it found a wrong answer within minutes: the archive knew nothing of rollbacks, so it [gave months that the job had left](bugs/archive-revives-abandoned-run.md) as the job's own.

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -22,6 +24,35 @@ type Archive struct {
 	Store store.Store
 	// Source is the newest entry of the other store's log.
 	Source *pb.Ledger
+	// Chosen are checkpoints that count as the job's own, even if the source has passed them over.
+	Chosen []uint64
+}
+
+// origin differs for a copy of the source, once a job has run on that.
+func (a Archive) origin() []byte {
+	return []byte(setup.Origin{Location: a.Source.Location, Identity: a.Source.Identity}.Name())
+}
+
+// Lags reports whether the source has left a checkpoint of the archive's newest entry since that was written, or has returned to one.
+func (a Archive) Lags(entry *pb.Ledger) bool {
+	following := proto.CloneOf(entry)
+	a.follow(following)
+	return !proto.Equal(following, entry)
+}
+
+// follow has the archive pass over what the source has, so that neither a restore nor a step leads to work that the job has left.
+func (a Archive) follow(entry *pb.Ledger) {
+	rejoined := a.Source.Rejoined()
+	entry.Floor = 0
+	for _, d := range entry.Durable {
+		if i, isListed := slices.BinarySearchFunc(a.Source.Durable, d, byID); isListed {
+			d.PassedOver = a.Source.Durable[i].PassedOver
+		}
+		isLeft := d.PassedOver || catalog.InGap(a.Source.Gaps, d.Id) || d.Id <= a.Source.ResetAt
+		if d.PassedOver = isLeft && !rejoined(d.Id) && !slices.Contains(a.Chosen, d.Id); !d.PassedOver {
+			entry.Floor = d.Id
+		}
+	}
 }
 
 // Archived returns a record without what it says of its store's other checkpoints and calls, which an archive does not have.
@@ -45,10 +76,9 @@ func (a Archive) Announce(ctx context.Context, records []*pb.Record) (dirs []str
 				entry.Unfinished = append(entry.Unfinished, &pb.Unfinished{Id: record.Id, Dir: dir})
 				entry.LastDrain = max(entry.LastDrain, ledger.BaseID(entry.Epoch)+uint64(i)+1)
 			}
-			if dirs, entry.Job = append(dirs, dir), record.Job; record.Id >= entry.Floor {
-				entry.Size = record.Size
-			}
+			dirs, entry.Job, entry.Size = append(dirs, dir), record.Job, cmp.Or(entry.Size, record.Size)
 		}
+		a.follow(entry)
 		return nil
 	})
 }
@@ -72,8 +102,8 @@ func (a Archive) List(ctx context.Context, record *pb.Record, d *pb.DurableEntry
 		entry.Durable = slices.DeleteFunc(entry.Durable, func(old *pb.DurableEntry) bool { return old.Id == d.Id })
 		i, _ := slices.BinarySearchFunc(entry.Durable, d, byID)
 		entry.Durable = slices.Insert(entry.Durable, i, d)
-		if d.Id >= entry.Floor {
-			entry.Floor, entry.Size = d.Id, record.Size
+		if a.follow(entry); d.Id == entry.Floor {
+			entry.Size = record.Size
 		}
 		entry.Unpinned = slices.DeleteFunc(entry.Unpinned, func(id uint64) bool { return id == d.Id })
 		pin(entry, d.Id, note)
@@ -87,8 +117,8 @@ func (a Archive) Admit(entry *pb.Ledger) error {
 	switch {
 	case entry.Location != "" || entry.ResetAt != 0:
 		return errcode.New(errcode.Invalid, "a job has run on that store, or it was reset, so it takes no more checkpoints from another; name a new directory")
-	case ledger.HasSaved(entry) && !bytes.Equal(entry.ArchiveOf, a.Source.Identity):
-		return errcode.New(errcode.Invalid, "that store is the archive of another store; give each job's a directory of its own")
+	case ledger.HasSaved(entry) && !bytes.Equal(entry.ArchiveOf, a.origin()):
+		return errcode.New(errcode.Invalid, "that store is the archive of another store, or of this one before it was moved or copied; give each job's a directory of its own")
 	}
 	return nil
 }
@@ -118,7 +148,7 @@ func (a Archive) claimOnce(ctx context.Context, amend func(*pb.Ledger) error) er
 			return err
 		}
 	}
-	claim.ArchiveOf, claim.Keep, claim.KeepDurable = a.Source.Identity, 1, 1
+	claim.ArchiveOf, claim.Keep, claim.KeepDurable = a.origin(), 1, 1
 	if err := amend(claim); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -63,7 +64,7 @@ func (c *Console) Archive(ctx context.Context, choice Choice, location string) e
 		return err
 	}
 	defer to.Close()
-	archived, unwritten := c.fill(ctx, to, listing.Ledger, chosen)
+	archived, unwritten := c.fill(ctx, to, listing.Ledger, chosen, choice.IDs)
 	text := ""
 	for _, k := range archived {
 		text += line("%s is in %s, where it takes %v", named(k), location, units.Size(k.StoredBytes))
@@ -121,8 +122,15 @@ func (c *Console) withEarlier(ctx context.Context, listing stored.Listing, chose
 }
 
 // prepare makes the archive's store if there is none, and returns its newest entry.
-func (c *Console) prepare(ctx context.Context) (*pb.Ledger, error) {
+func (c *Console) prepare(ctx context.Context, source store.Store) (*pb.Ledger, error) {
 	st := c.client.Store()
+	own, err := st.Location(ctx)
+	sources, unknown := source.Location(ctx)
+	if err := cmp.Or(err, unknown); err != nil {
+		return nil, err
+	} else if strings.HasPrefix(own, sources+"/") {
+		return nil, errcode.New(errcode.Invalid, "it lies inside the job's store, and would be purged or deleted with that; name a place outside")
+	}
 	exists, _, err := ledger.Exists(ctx, st)
 	if err == nil && !exists {
 		if _, err = creds.Prepare(ctx, st); err == nil {
@@ -138,14 +146,17 @@ func (c *Console) prepare(ctx context.Context) (*pb.Ledger, error) {
 }
 
 // fill goes on after a checkpoint that the source has lost, and returns those that the archive has.
-func (c *Console) fill(ctx context.Context, to *Console, source *pb.Ledger, chosen []*stored.Checkpoint) (archived []*pb.CheckpointInfo, err error) {
+func (c *Console) fill(ctx context.Context, to *Console, source *pb.Ledger, chosen []*stored.Checkpoint, byID []uint64) (archived []*pb.CheckpointInfo, err error) {
 	archive := epoch.Archive{Store: to.client.Store(), Source: source}
-	entry, err := to.prepare(ctx)
+	entry, err := to.prepare(ctx, c.client.Store())
 	if err == nil {
 		err = archive.Admit(entry)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be the archive: %w", to.Store, err)
+	}
+	if entry.GetFloor() == 0 { // a branch may start from a checkpoint that its user has named
+		archive.Chosen = byID
 	}
 	var records []*pb.Record
 	var total int64
@@ -157,7 +168,7 @@ func (c *Console) fill(ctx context.Context, to *Console, source *pb.Ledger, chos
 		records, total = append(records, epoch.Archived(k.Record())), total+k.Info.Bytes
 		return false
 	})
-	if len(chosen) == 0 {
+	if len(chosen) == 0 && !archive.Lags(entry) {
 		return archived, nil
 	}
 	dirs, err := archive.Announce(ctx, records)

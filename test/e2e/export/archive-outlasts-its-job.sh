@@ -23,6 +23,9 @@ op archive --kept archive | grep -c 'is in archive' | grep -qx 3 || wrong "the s
 [ "$(find archive -type f -printf '%p %T@\n' | sort)" = "$before" ] || wrong "the archive was written again"
 refused 'no checkpoint of step 5' --store "$S" --step 5 archive
 refused 'a job has run on that store' --store "$S" "$S"
+refused 'inside the job' --store "$S" "$S/checkpoints"
+cp -a "$S" copy; resumes copy 10 11
+refused 'archive of another store' --store copy archive
 rm -r "$S"
 
 "$K" verify --store archive --store-only || wrong "the archive does not verify"
