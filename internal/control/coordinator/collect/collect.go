@@ -43,6 +43,7 @@ type Collector struct {
 	lasting     map[call]bool     // likewise
 	missingPins []*pb.PinnedCall  // whose copies stay, though they are of no checkpoint here
 	mayBePins   bool              // so do those of unknown runs, since a rollback was to pin whatever it left
+	begunHere   map[string]bool   // the runs that have begun in this epoch before its first save, and so have no record elsewhere
 	callsMade   map[string]uint64 // by run; see noteCallsMade
 	callsNoted  int               // changes of that
 	strays      map[string]time.Time
@@ -62,7 +63,7 @@ func New(
 		confirmer: wi, runs: ru, work: wk, attempts: at, restores: rs,
 	}
 	co.collected, co.strays, co.sweepDue = map[call]bool{}, map[string]time.Time{}, true
-	co.expired, co.callsMade = map[uint64]bool{}, map[string]uint64{}
+	co.expired, co.callsMade, co.begunHere = map[uint64]bool{}, map[string]uint64{}, map[string]bool{}
 	co.gate = gate{co, map[uint64]*departure{}, map[uint64]*departure{}, map[uint64]bool{}}
 	co.term.ForEachRun(func() { co.roomState = roomState{shed: map[uint64]bool{}, trusted: map[uint64]bool{}} })
 	return co
@@ -119,6 +120,9 @@ func (co *Collector) Step() {
 	co.gate.makeWay()
 	co.gate.followSqueezes()
 	co.inDoubt, co.missingPins, co.mayBePins = co.fleet.RecordsMayBeAway(), co.cat.MissingPins(), co.cat.History().PinsUnknown()
+	if run := co.cat.Run; run != nil && run.Origin == run.Number && !co.cat.HasSaved {
+		co.begunHere[run.Id] = true
+	}
 	co.noteCallsMade()
 }
 

@@ -19,6 +19,8 @@ const unknownWayOn = "bring the absent nodes back, spread the ranks over more no
 func (co *Collector) accountedFor(h *pb.Holding) bool {
 	if run := co.cat.Run; run != nil && run.Id == h.Run && run.Origin == run.Number {
 		return true
+	} else if co.begunHere[h.Run] {
+		return true
 	} else if h.Thinned { // newer saves had pushed it out
 		return true
 	} else if made, known := co.callsMade[h.Run]; known && h.Seq > made && !h.Synced {
