@@ -202,6 +202,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Handing the job from one allocation to the next](hand-over.md) | Stands |
 | [Keepers, and an allocation that shrinks](keepers.md) | Stands |
 | [The launcher's side of a change of allocation](changing-allocation.md) | Stands |
+| [A small job of keepers](small-job-of-keepers.md) | Stands |
 | [A chain of Slurm jobs](chains-in-slurm.md) | **Partly.** A late successor now stays: [several-successors](several-successors.md). |
 | [Several successors, and whose turn it is](several-successors.md) | Stands |
 | [Few calls to Slurm, and patience with it](calls-to-slurm.md) | Stands |

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kballard/go-shellquote"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/spool"
@@ -30,6 +31,7 @@ type runOptions struct {
 	run.Config
 	hosts, hostfile, shell, network, agentLog, deadline string
 	leg, firstLeg                                       string
+	nextAt, keeperOptions                               string
 	agentFlags                                          []string
 	typedLeg                                            bool // even if it is empty, as from a variable that is not set
 	typedStore, typedDir                                bool // on the command line, and not by a setting
@@ -64,7 +66,12 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 		Args: func(cmd *cobra.Command, _ []string) error {
 			process.LeaveOuterLaunch()
 			o.typedStore, o.typedDir = cmd.Flags().Changed("store"), cmd.Flags().Changed("dir")
-			o.TypedClean, o.typedLeg = cmd.Flags().Changed("clean"), cmd.Flags().Changed("leg")
+			o.typedLeg = cmd.Flags().Changed("leg")
+			cmd.LocalNonPersistentFlags().VisitAll(func(f *pflag.Flag) {
+				if f.Changed {
+					o.Typed = append(o.Typed, f.Name)
+				}
+			})
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd.Context(), args) },
@@ -100,6 +107,11 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.DurationVar(&o.ChainAhead, "chain-ahead", 0, "how long before this job's stop another may take over (default: a tenth of the allocation)")
 	f.IntVar(&o.Successors, "successors", 0, "with --chain: keep this many such jobs in the queue all the time (default: one, from --chain-ahead on)")
 	f.BoolVar(&o.TakeOver, "take-over", false, "if the job runs on other nodes, have them hand it over, from node to node")
+	f.IntVar(&o.KeeperJob.Nodes, "keeper-job", 0, "with --chain: submit a job of this many nodes, which drains the last checkpoint in this one's place")
+	f.DurationVar(&o.KeeperJob.Ahead, "keeper-ahead", 0, "how long before this job would have to drain the --keeper-job is submitted (default: 5m at most)")
+	f.StringVar(&o.keeperOptions, "keeper-sbatch", "", "options of sbatch for the --keeper-job, quoted as one word, such as its partition")
+	f.BoolVar(&o.AsKeepers, "as-keepers", false, "run no command: take the job's last checkpoint at its stop, or now with --take-over, and drain it")
+	f.StringVar(&o.nextAt, "next-at", "", "with --as-keepers: when the job's next allocation is expected, as for --deadline (default: ask Slurm)")
 	f.BoolVar(&o.SameNodes, "same-nodes", false, "the next allocation gets these nodes with their disks, so a stop leaves the last checkpoint there")
 	f.BoolVar(&o.Clean, "clean", false, "once the job has finished, free the nodes' disks as kedge clean does")
 	f.IntVar(&o.MaxFailures, "max-failures", run.DefaultMaxFailures, "give up after this many crashes in a row with no new checkpoint")
@@ -189,6 +201,14 @@ func (o *runOptions) parse() (err error) {
 	if o.typedLeg || o.leg != "" {
 		if o.Leg, err = legs.Parse(o.leg, o.firstLeg); err != nil {
 			return err
+		}
+	}
+	if o.KeeperJob.Options, err = shellquote.Split(o.keeperOptions); err != nil {
+		return errcode.New(errcode.Invalid, "--keeper-sbatch: %w", err)
+	}
+	if o.nextAt != "" {
+		if o.NextAt, err = run.ParseDeadline(o.nextAt, time.Now()); err != nil {
+			return errcode.New(errcode.Invalid, "--next-at is read as a deadline is, and %w", err)
 		}
 	}
 	if o.deadline != "" {

@@ -75,8 +75,8 @@ func (r *runner) reportEnd(ctx context.Context, result Result, err error) {
 	ctx = context.WithoutCancel(ctx)
 	signals := r.signalsSoFar()
 	asked := result.Halted || len(signals) > 0 && signals[0] != syscall.SIGUSR1
-	movedOn := result.Ousted || result.Elsewhere || result.Heir != ""
-	goesOn := r.Requeue && result.Requeue || r.TakeOver || r.chain.isFollowed() // in the next allocation, or in the one that has the job
+	movedOn := result.Keepers == "" && (result.Ousted || result.Elsewhere || result.Heir != "")
+	goesOn := r.Requeue && result.Requeue || r.TakeOver && result.Keepers == "" || r.chain.isFollowed() // in the next allocation, or in the one that has the job
 	stranded := r.Requeue && result.Outcome == Stopped && !result.Requeue && !asked && !movedOn && !r.chain.isFollowed()
 	end := ending{Result: result, err: err, launched: r.launched, asked: asked, goesOn: goesOn || movedOn, stranded: stranded}
 	if e := end.event(); e.Kind != "" {

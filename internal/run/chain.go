@@ -30,6 +30,8 @@ type chain struct {
 	followed bool          // some are known to wait, at the end
 	deferral time.Duration // for which it is to stay in the queue
 	behind   turns.Member  // whose turn it was then
+	keepers  string        // the small job that it has submitted
+	offered  bool          // the job to keepers
 	acting   context.Context
 	enough   context.CancelFunc // ends acting, and so the tries to submit and the watch for signals
 
@@ -140,6 +142,13 @@ func (c *chain) heed(ctx context.Context, d supervisor.Decision, h supervisor.Hi
 			})
 		})
 	}
+	if d.CallKeepers > 0 {
+		c.later(func() { c.callKeepers(d.CallKeepers) })
+	}
+	if d.HandOver != nil && h.Parting != nil { // a successor that starts from now on waits for the keepers to have the job
+		c.later(func() { c.offered = true })
+		c.noteStop(ctx, *h.Parting)
+	}
 	early := !c.stocked && c.runner.Successors > 0 && h.Launches > 0 && facts.Progressed(h.Before, h.Last)
 	if d.Summon || early {
 		c.stocked = true
@@ -237,9 +246,15 @@ func (c *chain) closeForHalt(ctx context.Context) {
 
 // stopping is for when the model has ended, and its last drain begins.
 func (c *chain) stopping(ctx context.Context, result Result) {
-	if c == nil || result.Elsewhere || result.Ousted {
+	if c == nil {
 		return
+	} else if !result.Elsewhere && !result.Ousted {
+		c.noteStop(ctx, result)
 	}
+	c.later(func() { c.dismissKeepers(ctx, result) })
+}
+
+func (c *chain) noteStop(ctx context.Context, result Result) {
 	c.later(func() {
 		if result.Halted {
 			c.closeForHalt(ctx)
@@ -273,7 +288,7 @@ func (c *chain) end(ctx context.Context, result Result, err error) {
 				s.End("the job has gone on outside the chain, in "+result.Heir, time.Now())
 			}
 		})
-	case result.Elsewhere || result.Ousted:
+	case result.Keepers == "" && (result.Elsewhere || result.Ousted):
 	case result.Halted:
 		c.closeForHalt(ctx)
 	case asked:

@@ -24,7 +24,11 @@ func (c *Config) isErrand() bool { return slices.Contains(errands, c.verb) }
 // keepToErrand drops the settings that are meant for the model, since a file or the environment gives them to an errand too.
 func (c *Config) keepToErrand() {
 	c.Watch, c.FallBack, c.HangAfter, c.Sizes = watched.Patterns{}, 0, 0, nil
-	c.Clean, c.Requeue, c.Chain, c.TakeOver = c.Clean && c.TypedClean, false, false, false
+	c.Clean, c.Requeue, c.Chain, c.TakeOver = c.Clean && slices.Contains(c.Typed, "clean"), false, false, false
+	c.Successors, c.ChainAhead, c.KeeperJob = 0, 0, KeeperJob{}
+	if c.AsKeepers {
+		c.Spares, c.Ranks, c.Launcher, c.SameNodes = 0, 0, false, false
+	}
 }
 
 // keepAsTheJob gives an errand's agents the --keep that the job's had, or they would delete its saved checkpoints. --agent overrides it.

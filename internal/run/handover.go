@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -134,6 +135,7 @@ func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
 		}
 		g.Now, g.Signals, g.AllocationEnd = time.Now(), r.signalsSoFar(), r.allocationEnd()
 		e := lobby.Decide(g)
+		r.predecessor = cmp.Or(lobby.From(), r.predecessor)
 		for _, event := range e.Events {
 			r.emit(event)
 		}
@@ -176,6 +178,21 @@ func (r *runner) enquire(ctx context.Context, allocation string) (fate superviso
 		word = supervisor.SaidStopped
 	}
 	return fate, word
+}
+
+// announceOffer posts that the job is being offered, and closes posted once the store knows. Keepers launch nothing,
+// so for them the outputs are put in place here, as at any stop.
+func announceOffer(ctx context.Context, r *runner, s supervisor.Supervisor, d supervisor.Decision, last *process.Job, posted chan struct{}) {
+	word := post{state: jobstate.Stopped, reason: "handed over to " + d.HandOver.To, last: r.last, strays: s.LeavesStrays()}
+	if parting := s.History().Parting; parting != nil {
+		last.End()
+		word = partingPost(*parting, r.last, s)
+		_ = r.putOutputsInPlace(ctx, s.History().RunID, false, true) // it fails only for a job that has finished
+	}
+	word.offered, word.written = true, posted
+	if r.poster.post(word); r.poster.mute {
+		close(posted)
+	}
 }
 
 // handOver gives the job away, once the last launch has no process left. Only the leader's own word counts as a

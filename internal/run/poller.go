@@ -39,6 +39,10 @@ type poller struct {
 	blames  []*pb.Blame
 	watches bool
 	lastSet func() *watchedSet
+
+	// These tell the leader how long keepers must last.
+	stopsBy   time.Time
+	lastDrain time.Duration
 }
 
 // noteFailures takes in the supervisor's last. An exit is told sooner than that is judged, and must not be taken back meanwhile.
@@ -105,6 +109,9 @@ func (p *poller) question() *pb.Command {
 	launcher := &pb.Launcher{Name: p.name, AgeMs: time.Since(p.started).Milliseconds(), Watches: p.watches, Exam: p.exam, Blames: p.blames, Nodes: uint32(max(0, p.nodes)),
 		FailedRun: p.failed.Run, Failure: strings.ToValidUTF8(p.failed.Cause, "?"), FailuresInARow: uint32(p.failed.InARow),
 		Launch: p.launch, LaunchAgeMs: time.Since(cmp.Or(p.changed, p.started)).Milliseconds()}
+	if launcher.LastDrainMs = p.lastDrain.Milliseconds(); !p.stopsBy.IsZero() {
+		launcher.LeftMs = time.Until(p.stopsBy).Milliseconds()
+	}
 	question := &pb.Command{Verb: pb.Command_STATUS, Brief: true}
 	if !p.guest {
 		question.Supervising, question.Launcher = true, launcher

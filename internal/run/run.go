@@ -72,13 +72,16 @@ type Config struct {
 	Deadline    time.Time     // by when the last checkpoint must be durable
 	Requeue     bool          // requeue the Slurm job if it stops for want of time or nodes
 	Clean       bool          // once the job has finished, free the nodes' disks
-	TypedClean  bool          // Clean is on the command line, so it is meant for an errand too
+	Typed       []string      // the flags on the command line, which are meant for an errand too
 
 	SameNodes  bool          // the next allocation has these nodes and their disks, so a stop need not drain
 	TakeOver   bool          // from the allocation that has the job, if any
 	Chain      bool          // submit a Slurm job that takes over from this one; implies Requeue
 	Successors int           // to keep in the queue; 0: one, from ChainAhead on
 	ChainAhead time.Duration // of the time at which the job would stop to drain; 0: a tenth of the allocation
+	KeeperJob  KeeperJob
+	AsKeepers  bool      // this is such a job, and has no Command; with TakeOver, the job stops for it at once
+	NextAt     time.Time // when it is to expect the job's next allocation; zero: Slurm is asked
 
 	Notify      string        // a command for sh, which is run when the job has ended or needs a person
 	NotifyAfter time.Duration // with no save; 0: learned from the job
@@ -101,6 +104,7 @@ type Config struct {
 	hostRanks []int                      // of each host, as asked of PBS
 	pbsEnd    *atomic.Pointer[time.Time] // nil unless PBS did not answer at the start
 	self      *slurm.Self                // nil unless Slurm starts the ranks
+	keeping   *supervisor.Keeping        // nil without AsKeepers
 	member    *membership                // nil outside an ensemble
 }
 
@@ -190,6 +194,9 @@ func (c *Config) identify() (err error) {
 	if c.Kedge == "" {
 		c.Kedge, err = os.Executable()
 	}
+	if c.AsKeepers && c.keeping == nil && err == nil {
+		err = becomeKeepers(c)
+	}
 	if len(c.Command) > 0 {
 		c.verb = c.ownVerb()
 	}
@@ -199,6 +206,11 @@ func (c *Config) identify() (err error) {
 func (c *Config) complete() (err error) {
 	if err := cmp.Or(c.identify(), checkLeg(c)); err != nil {
 		return err
+	}
+	if err := checkTyped(c); err != nil {
+		return err
+	} else if c.isErrand() {
+		c.keepToErrand()
 	}
 	switch {
 	case len(c.Command) == 0:
@@ -218,7 +230,7 @@ func (c *Config) complete() (err error) {
 	case c.Requeue && !c.inSlurm():
 		return errcode.New(errcode.Invalid, "--requeue works only in a Slurm batch job")
 	}
-	if err := cmp.Or(c.checkChange(), checkSizes(c), c.Watch.Check(), process.FindProgram(c.Command[0])); err != nil {
+	if err := cmp.Or(c.checkChange(), checkKeepers(c), checkSizes(c), c.Watch.Check(), process.FindProgram(c.Command[0])); err != nil {
 		return err
 	}
 	if !c.watching() {
@@ -236,9 +248,6 @@ func (c *Config) complete() (err error) {
 	c.MaxFailures = cmp.Or(c.MaxFailures, DefaultMaxFailures)
 	c.NodeWait = cmp.Or(c.NodeWait, DefaultNodeWait)
 	c.StopWait = cmp.Or(c.StopWait, DefaultStopWait)
-	if c.isErrand() {
-		c.keepToErrand()
-	}
 	output := new(sync.Mutex)
 	c.Log = process.Shared(c.Log, new(sync.Mutex))
 	c.Stdout, c.Stderr, c.AgentLog = process.Shared(c.Stdout, output), process.Shared(c.Stderr, output), process.Shared(c.AgentLog, output)
@@ -248,5 +257,6 @@ func (c *Config) complete() (err error) {
 func (c *Config) supervision() supervisor.Config {
 	return supervisor.Config{Program: c.Command[0], Watched: c.watching(), Spares: c.ownSpares(), MaxFailures: c.MaxFailures, FallBack: c.FallBack,
 		NoRetry: c.NoRetry, Sizes: c.Sizes, NodeWait: c.NodeWait, HangAfter: c.HangAfter, StopWait: c.StopWait, Deadline: c.Deadline,
-		SameNodes: c.SameNodes, Chain: c.Chain, ChainAhead: c.ChainAhead, Lenient: hidesFailures(c.Command), Errand: c.isErrand()}
+		SameNodes: c.SameNodes, Chain: c.Chain, ChainAhead: c.ChainAhead, Lenient: hidesFailures(c.Command), Errand: c.isErrand(),
+		Keeping: c.keeping, CallsKeepers: c.KeeperJob.Nodes > 0, KeepersAhead: c.KeeperJob.Ahead}
 }

@@ -55,6 +55,7 @@ type runner struct {
 
 	chain       *chain
 	predecessor string // the allocation to take over from, if that is known beforehand
+	nextStart   atomic.Pointer[time.Time]
 
 	emitting sync.Mutex
 	hook     *notify.Hook
@@ -74,7 +75,11 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	if result, err := r.leg.begin(ctx, r); result != nil || err != nil {
 		return *cmp.Or(result, &Result{}), err
 	}
-	if r.TakeOver {
+	if r.AsKeepers {
+		if needless, err := findJobToKeep(ctx, r); needless != nil || err != nil {
+			return *cmp.Or(needless, &Result{}), err
+		}
+	} else if r.TakeOver {
 		if err := r.findPredecessor(ctx); err != nil {
 			return Result{}, err
 		}
@@ -87,6 +92,8 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	if r.site, err = openSite(ctx, &r.Config, r.emit); err != nil {
 		return Result{}, err
 	}
+	r.site.sayUnused()
+	r.predecessor = cmp.Or(r.site.keepers, r.predecessor)
 	orderly := false
 	defer func() {
 		if r.site.close(); orderly {
@@ -104,8 +111,9 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		}
 	}
 	r.chain.enter(ctx)
+	r.launched = r.AsKeepers // they may have the only copies from now on, so nothing may make them begin again
 	before, strays, err := r.lastRun(ctx)
-	if err != nil {
+	if err != nil && !r.AsKeepers {
 		return Result{}, err
 	}
 	r.site.afterFinish, r.site.stayed = before.GetState() == jobstate.Finished, before.GetRanksStay()
@@ -115,7 +123,9 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	defer r.closePoster(ctx)
 	config := r.supervision()
 	r.poster.mute = config.Errand
-	if before != nil {
+	if r.AsKeepers {
+		config.Keeping.StartUp = time.Duration(before.GetStartUpMs()) * time.Millisecond
+	} else if before != nil {
 		config.Left, config.EndedAt, config.Interrupted = before.Left, &before.Id, before.State != jobstate.Finished
 		config.Blames = before.Blames
 		config.Unfinished, config.Reached = config.Interrupted && !before.Closed, before.Reached
@@ -128,7 +138,11 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		result.Requeue = true
 	}
 	r.chain.stopping(ctx, result)
-	result, err = r.conclude(ctx, s, result, err)
+	if r.AsKeepers {
+		result, err = concludeKeeping(ctx, r, result, err)
+	} else {
+		result, err = r.conclude(ctx, s, result, err)
+	}
 	orderly = err == nil && r.site.agents != nil && !result.Ousted && !result.Elsewhere && !s.LeavesStrays()
 	return result, err
 }
@@ -145,6 +159,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	defer cancel()
 	background.Go(func() { operator.Watch(ctx, r.Store, r.wake) })
 	background.Go(func() { watchCredentials(ctx, r.Store, r.emit) })
+	if r.AsKeepers && r.inSlurm() {
+		background.Go(func() { watchQueue(ctx, r) })
+	}
 	// Only the agents that it started are known to have Slurm's names.
 	statuses := make(chan *pb.Status)
 	if r.inSlurm() && r.site.agents != nil {
@@ -212,7 +229,8 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			r.site.limit.Reread(ctx, waits.AskTimeout)
 		}
 		o.Removed, o.SigwatchSignalled = r.site.limit.Removed(), r.site.slurm.Signalled()
-		if s.History().Launches == 0 {
+		begun := s.History().Launches > 0 || r.AsKeepers
+		if !begun {
 			if err := r.site.checkFree(o.Status); err != nil {
 				return Result{}, err
 			}
@@ -220,7 +238,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		r.guest = away
 		o.HeirRuns, o.HeirFinished = r.heirsFate(ctx, s.History(), o.Status)
 		o.LeaseStill = lease.still(ctx, r.Store, o)
-		o.Now, o.AllocationEnd = time.Now(), r.allocationEnd()
+		o.Now, o.AllocationEnd, o.NextStart = time.Now(), r.allocationEnd(), expectedStart(r)
 		away = away || facts.Donates(o.Status, r.site.shape.Allocation)
 		if len(o.Signals) > 0 && r.site.agents.gone() && o.Status == nil && !away {
 			return Result{}, errAgentsEnded
@@ -230,7 +248,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		} else if o.Status == nil || facts.HeldBy(o.Status, r.site.allocation) || facts.Donates(o.Status, r.site.allocation) {
 			r.site.agents.revive(nil, o.Now) // their disks may have the only copies, and an heir's status does not list them
 		}
-		if o.Status != nil && s.History().Launches > 0 && !away {
+		if o.Status != nil && begun && !away {
 			select {
 			case statuses <- o.Status:
 			default:
@@ -245,6 +263,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		r.site.reserve.shed(d.Surplus)
 		r.noteFailures(s.History().Failure)
 		r.exam, r.blames = s.History().Exam, s.History().Blames
+		r.stopsBy, r.lastDrain = s.History().Deadline, s.History().LastDrain
 		r.poster.noteBlames(r.blames)
 		r.poster.noteRhythm(r.Command, s.History().Rhythm)
 		r.nodes = len(r.site.hosts()) - len(o.Removed)
@@ -302,7 +321,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		if d.HandOver != nil {
 			last, posted, outcome := ended, make(chan struct{}), make(chan *supervisor.Exit, 1)
-			r.poster.post(post{state: jobstate.Stopped, reason: "handed over to " + d.HandOver.To, last: r.last, strays: s.LeavesStrays(), offered: true, written: posted})
+			announceOffer(ctx, r, s, d, ended, posted)
 			background.Go(func() { outcome <- r.handOver(ctx, last, posted, d.HandOver) })
 			handedOver = outcome
 		}

@@ -39,6 +39,7 @@ type site struct {
 	step       *slurm.Step       // of the last launch
 	origin     *mpi.OriginReader // likewise, or nil
 	allocation string            // of the agents that it started, or would have
+	keepers    string            // the allocation that had the job at the start, if that was one of keepers
 	alone      bool              // the job and its one agent are on this machine
 	emit       func(Event)
 	input      *process.Input
@@ -149,8 +150,11 @@ func (s *site) openLocal() (err error) {
 // openHosts uses the agents on hosts if they already serve the store, and else starts them.
 func (s *site) openHosts(ctx context.Context, hosts []string, allocation string, start agentStarter, emit func(Event)) error {
 	s.allocation = allocation
-	if s.shape.Names = serving(peek(ctx, s.Store), hosts); s.shape.Names != nil {
-		return nil
+	status := peek(ctx, s.Store)
+	if s.followKeepers(status); !facts.WithKeepers(status) {
+		if s.shape.Names = serving(status, hosts); s.shape.Names != nil {
+			return nil
+		}
 	}
 	return s.startAgents(ctx, hosts, allocation, start, emit)
 }

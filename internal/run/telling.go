@@ -53,7 +53,7 @@ func (e ending) event() notify.Event {
 		told.Text = e.err.Error()
 	}
 	erred := e.err != nil && (e.launched || !e.asked)
-	gaveUp := e.Outcome == GaveUp && !e.Ousted && !e.Elsewhere
+	gaveUp := e.Outcome == GaveUp && (e.Keepers != "" || !e.Ousted && !e.Elsewhere)
 	unwanted := e.Outcome == Stopped && !e.asked && !e.goesOn
 	switch stuck := unwanted && (e.Starved || e.stranded || !e.launched); {
 	case erred || gaveUp || stuck:

@@ -65,7 +65,7 @@ func (w *Watcher) mayClaim(ctx context.Context, still time.Duration) bool {
 	switch {
 	case w.role == owner:
 		return w.claimsAtOnce() || w.lapsed(ctx, still, true)
-	case w.role == lateDonor:
+	case w.role == lateDonor, w.role == heir && w.Hello.Keeper: // keepers that were given nothing would only be in the next allocation's way
 		return false
 	case w.entry.Handover != nil:
 		if w.role != donor {

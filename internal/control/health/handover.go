@@ -16,10 +16,16 @@ func handover(s *pb.Status) string {
 	}
 	for _, next := range s.Successors {
 		state := "starting"
-		if next.Ready {
+		switch {
+		case next.Refusal != "":
+			state = "refused"
+		case next.Ready && next.StandsBy:
+			state = "standing by"
+		case next.Ready:
 			state = "ready"
 		}
-		parts = append(parts, fmt.Sprintf("to %s, which is %s with %s", next.Allocation, state, Count(len(next.Nodes), "node")))
+		kind := map[bool]string{false: "node", true: "keeper"}[next.Keepers]
+		parts = append(parts, fmt.Sprintf("to %s, which is %s with %s", next.Allocation, state, Count(len(next.Nodes), kind)))
 	}
 	return strings.Join(parts, "; ")
 }

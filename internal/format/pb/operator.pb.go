@@ -163,6 +163,7 @@ type Command struct {
 	Size          uint32                 `protobuf:"varint,143,opt,name=size,proto3" json:"size,omitempty"`                        // STAGE: the ranks of the coming run
 	Slots         uint32                 `protobuf:"varint,145,opt,name=slots,proto3" json:"slots,omitempty"`                      // STAGE: if not 0, its launcher deals them to this many nodes in blocks, whose sizes are only a guess
 	Shrink        *Shrink                `protobuf:"bytes,500,opt,name=shrink,proto3" json:"shrink,omitempty"`
+	LeftMs        int64                  `protobuf:"varint,520,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"` // TAKE_OVER by keepers: for how long they last, or 0 if they have no limit. With wait, they stand by for the job's own stop.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +352,13 @@ func (x *Command) GetShrink() *Shrink {
 	return nil
 }
 
+func (x *Command) GetLeftMs() int64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
 // Shrink says how many nodes are to stay as keepers.
 type Shrink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -488,6 +496,8 @@ type Launcher struct {
 	Nodes          uint32                 `protobuf:"varint,203,opt,name=nodes,proto3" json:"nodes,omitempty"`                                             // that its allocation holds, with the spares and those that are down
 	Launch         string                 `protobuf:"bytes,220,opt,name=launch,proto3" json:"launch,omitempty"`                                            // the run of the launch that is under way; empty between two
 	LaunchAgeMs    int64                  `protobuf:"varint,221,opt,name=launch_age_ms,json=launchAgeMs,proto3" json:"launch_age_ms,omitempty"`            // since that last changed
+	LeftMs         int64                  `protobuf:"varint,520,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`                             // until its deadline, or 0 if it has none
+	LastDrainMs    int64                  `protobuf:"varint,521,opt,name=last_drain_ms,json=lastDrainMs,proto3" json:"last_drain_ms,omitempty"`            // what it would allow for its last drain
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -609,6 +619,20 @@ func (x *Launcher) GetLaunch() string {
 func (x *Launcher) GetLaunchAgeMs() int64 {
 	if x != nil {
 		return x.LaunchAgeMs
+	}
+	return 0
+}
+
+func (x *Launcher) GetLeftMs() int64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
+func (x *Launcher) GetLastDrainMs() int64 {
+	if x != nil {
+		return x.LastDrainMs
 	}
 	return 0
 }
@@ -870,7 +894,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\vblame.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xb5\a\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xcf\a\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -895,7 +919,8 @@ const file_operator_proto_rawDesc = "" +
 	"\tafter_run\x18\x90\x01 \x01(\tR\bafterRun\x12\x13\n" +
 	"\x04size\x18\x8f\x01 \x01(\rR\x04size\x12\x15\n" +
 	"\x05slots\x18\x91\x01 \x01(\rR\x05slots\x12&\n" +
-	"\x06shrink\x18\xf4\x03 \x01(\v2\r.kedge.ShrinkR\x06shrink\"\xcc\x02\n" +
+	"\x06shrink\x18\xf4\x03 \x01(\v2\r.kedge.ShrinkR\x06shrink\x12\x18\n" +
+	"\aleft_ms\x18\x88\x04 \x01(\x03R\x06leftMs\"\xcc\x02\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -933,7 +958,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x12\n" +
-	"\x04slot\x18\x03 \x01(\rR\x04slot\"\x80\x03\n" +
+	"\x04slot\x18\x03 \x01(\rR\x04slot\"\xbf\x03\n" +
 	"\bLauncher\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x1d\n" +
 	"\n" +
@@ -949,7 +974,9 @@ const file_operator_proto_rawDesc = "" +
 	"\x11failures_in_a_row\x18\xca\x01 \x01(\rR\x0efailuresInARow\x12\x15\n" +
 	"\x05nodes\x18\xcb\x01 \x01(\rR\x05nodes\x12\x17\n" +
 	"\x06launch\x18\xdc\x01 \x01(\tR\x06launch\x12#\n" +
-	"\rlaunch_age_ms\x18\xdd\x01 \x01(\x03R\vlaunchAgeMs\"\xf1\x01\n" +
+	"\rlaunch_age_ms\x18\xdd\x01 \x01(\x03R\vlaunchAgeMs\x12\x18\n" +
+	"\aleft_ms\x18\x88\x04 \x01(\x03R\x06leftMs\x12#\n" +
+	"\rlast_drain_ms\x18\x89\x04 \x01(\x03R\vlastDrainMs\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +

@@ -662,8 +662,13 @@ func (x *KeepersStatus) GetReleased() bool {
 type Successor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Allocation    string                 `protobuf:"bytes,1,opt,name=allocation,proto3" json:"allocation,omitempty"`
-	Nodes         []*Hello               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`  // that are up, by name
-	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"` // its launcher says so; only one is at a time
+	Nodes         []*Hello               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                          // that are up, by name
+	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`                         // its launcher says so; only one is at a time, beside one of keepers
+	Keepers       bool                   `protobuf:"varint,520,opt,name=keepers,proto3" json:"keepers,omitempty"`                   // it runs no model
+	StandsBy      bool                   `protobuf:"varint,521,opt,name=stands_by,json=standsBy,proto3" json:"stands_by,omitempty"` // and waits for the job's own stop
+	LeftMs        int64                  `protobuf:"varint,522,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`       // as in Command
+	Refusal       string                 `protobuf:"bytes,523,opt,name=refusal,proto3" json:"refusal,omitempty"`                    // why these keepers will not do
+	GatherMs      int64                  `protobuf:"varint,524,opt,name=gather_ms,json=gatherMs,proto3" json:"gather_ms,omitempty"` // how long they would take to gather; 0 if no save has been timed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +722,41 @@ func (x *Successor) GetReady() bool {
 		return x.Ready
 	}
 	return false
+}
+
+func (x *Successor) GetKeepers() bool {
+	if x != nil {
+		return x.Keepers
+	}
+	return false
+}
+
+func (x *Successor) GetStandsBy() bool {
+	if x != nil {
+		return x.StandsBy
+	}
+	return false
+}
+
+func (x *Successor) GetLeftMs() int64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
+func (x *Successor) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *Successor) GetGatherMs() int64 {
+	if x != nil {
+		return x.GatherMs
+	}
+	return 0
 }
 
 // HandoverStatus is how far the job has come from other allocations' nodes.
@@ -2123,13 +2163,18 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"bytes_done\x18\x03 \x01(\x03R\tbytesDone\x12\x17\n" +
 	"\ano_room\x18\x04 \x01(\bR\x06noRoom\x12\x1a\n" +
-	"\breleased\x18\x05 \x01(\bR\breleased\"e\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\"\xf1\x01\n" +
 	"\tSuccessor\x12\x1e\n" +
 	"\n" +
 	"allocation\x18\x01 \x01(\tR\n" +
 	"allocation\x12\"\n" +
 	"\x05nodes\x18\x02 \x03(\v2\f.kedge.HelloR\x05nodes\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\"\xd0\x01\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x19\n" +
+	"\akeepers\x18\x88\x04 \x01(\bR\akeepers\x12\x1c\n" +
+	"\tstands_by\x18\x89\x04 \x01(\bR\bstandsBy\x12\x18\n" +
+	"\aleft_ms\x18\x8a\x04 \x01(\x03R\x06leftMs\x12\x19\n" +
+	"\arefusal\x18\x8b\x04 \x01(\tR\arefusal\x12\x1c\n" +
+	"\tgather_ms\x18\x8c\x04 \x01(\x03R\bgatherMs\"\xd0\x01\n" +
 	"\x0eHandoverStatus\x12\x16\n" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x18\n" +

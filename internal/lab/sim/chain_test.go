@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
 )
 
 // One seed in calmEvery has no faults, so that its hand-overs are held to more.
@@ -31,6 +32,7 @@ const (
 	stopping
 	ceding
 	donating
+	leaving // keepers that have drained
 )
 
 // allocation is some of the machine's nodes, with a model of their launcher. That reads the store log even while the store is down,
@@ -41,6 +43,8 @@ type allocation struct {
 	stage          stage
 	epoch          uint64 // in which it last had the job
 	asked          request
+	keepers        *smallJob // nil if it has a model
+	afresh         bool      // it does not take over
 }
 
 // chain hands the job from allocation to allocation, on a machine so small that nodes come back with their old disks.
@@ -48,11 +52,12 @@ type chain struct {
 	w           *world
 	calm, quiet bool // there are no faults at all, or no more
 	cold        bool // each allocation starts from the store
+	smallJobs   bool // some are of keepers
 	allocations []*allocation
 	made        int
 	strikeAt    time.Time // zero if no fault is due
 
-	releases, takenBack int
+	releases, takenBack, kept, drained int
 }
 
 func newChain(seed uint64, log func(string)) *chain {
@@ -83,12 +88,16 @@ func (c *chain) nodesOf(a *allocation) []*node {
 }
 
 func (c *chain) allocate(from string) {
+	if c.smallJobs && !c.quiet && len(c.allocations) > 0 && !c.withKeepers(from) && c.w.rand.IntN(4) > 0 {
+		c.allocateKeepers(from)
+		return
+	}
 	free, count := c.nodesOf(nil), max(c.w.size, len(c.w.nodes)/3-1+c.w.rand.IntN(3))
 	if len(free) < count {
 		return
 	}
 	c.made++
-	a := &allocation{name: fmt.Sprint("job", c.made), from: from, settings: proto.CloneOf(c.w.settings)}
+	a := &allocation{name: fmt.Sprint("job", c.made), from: from, settings: proto.CloneOf(c.w.settings), afresh: c.smallJobs && len(c.allocations) == 0}
 	a.settings.Nodes, c.allocations = uint32(count), append(c.allocations, a)
 	c.w.logf("%s begins with %d nodes, to follow %q", a.name, count, from)
 	for _, i := range c.w.rand.Perm(len(free))[:count] {
@@ -142,6 +151,9 @@ func (c *chain) play() {
 	c.w.undo, c.quiet = nil, true
 	c.w.logf("healed")
 	for healed := c.w.now; c.w.violation == "" && !c.atRest(healed); {
+		if len(c.allocations) == 1 && c.allocations[0].keepers != nil && c.w.rand.IntN(200) == 0 { // the next job comes, whatever they still do
+			c.allocate(c.w.ledger().Allocation)
+		}
 		if c.stepAll(); c.w.now.Sub(healed) > 4*healTime {
 			c.w.violate("the hand-over has not ended, with a save and a drain, since the faults stopped")
 		}
@@ -174,6 +186,9 @@ func (c *chain) stepAll() {
 func (c *chain) supervise(a *allocation, stored *pb.Ledger) {
 	holds, listed := stored.Allocation == a.name, slices.Contains(stored.Handover.GetDonors(), a.name)
 	switch {
+	case a.stage == leaving:
+		c.leaveAsKeepers(a)
+	case a.keepers != nil && !stored.Vacant && c.superviseKeepers(a, stored):
 	case holds && !stored.Vacant && stored.Epoch > a.epoch:
 		if a.stage == donating {
 			c.takenBack++
@@ -185,7 +200,7 @@ func (c *chain) supervise(a *allocation, stored *pb.Ledger) {
 		c.enter(a, donating)
 	case !holds && !listed && a.stage != offering && c.w.rand.IntN(20) == 0:
 		c.end(a)
-	case a.stage == running && len(c.w.runs) > 0 && c.w.runs[len(c.w.runs)-1].allocation != a:
+	case a.stage == running && a.keepers == nil && len(c.w.runs) > 0 && c.w.runs[len(c.w.runs)-1].allocation != a:
 		c.w.launch()
 	case a.stage == stopping && !slices.ContainsFunc(c.nodesOf(a), hasRanks):
 		c.enter(a, ceding)
@@ -221,16 +236,28 @@ func (c *chain) hearAnswers(answers map[uint64]*pb.Answer) {
 		if answer == nil {
 			continue
 		}
-		a.asked = request{}
+		if a.asked = (request{}); a.keepers != nil {
+			c.hearAsKeepers(a, answer.Status)
+		}
+		for _, other := range c.allocations {
+			if facts.SuccessorNamed(answer.Status, other.name).GetRefusal() != "" && other.stage == offering {
+				other.stage = donating                // with nothing to give, so it ends
+				c.calm = c.calm && a.to != other.name // the job has outgrown them as it stopped
+			}
+		}
 		switch i := slices.IndexFunc(answer.Status.GetSuccessors(), (*pb.Successor).GetReady); {
 		case verb == pb.Command_TAKE_OVER && answer.Error != "" && a.stage == offering:
 			a.stage = donating // with nothing to give, so it ends
 		case verb == pb.Command_HAND_OVER && answer.Error != "" && a.stage == ceding:
 			c.w.logf("%s: %s", a.name, answer.Error)
 			c.enter(a, running)
+		case i >= 0 && a.keepers != nil && answer.Status.Successors[i].Keepers:
 		case i >= 0 && a.stage == running && answer.Status.Allocation == a.name:
 			checkOwnNodes(c.w, answer.Status)
 			a.to = answer.Status.Successors[i].Allocation
+			c.calm = c.calm && !slices.ContainsFunc(c.allocations, func(other *allocation) bool {
+				return other.name == a.to && other.keepers != nil && other.stage != offering
+			})
 			c.enter(a, stopping)
 			for _, r := range c.w.runs {
 				r.broken = r.broken || r.allocation == a

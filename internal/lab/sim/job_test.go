@@ -62,7 +62,7 @@ func (w *world) launch() {
 	var free []*node
 	side := w.nodes[w.rand.IntN(len(w.nodes))].side
 	for _, i := range w.rand.Perm(len(w.nodes)) {
-		if n := w.nodes[i]; n.up && !n.frozen && n.side == side && (w.chain == nil || n.allocation.stage == running && n.allocation.name == w.allocation) {
+		if n := w.nodes[i]; n.up && !n.frozen && n.side == side && (w.chain == nil || n.allocation.stage == running && n.allocation.name == w.allocation && !n.hello.Keeper) {
 			free, r.allocation = append(free, n), n.allocation
 		}
 	}

@@ -94,7 +94,8 @@ func (w *world) start(n *node) {
 	n.up = true
 	n.process = process{hello: hello, watcher: &epoch.Watcher{Hello: hello, Rand: w.rand, SpareBundles: w.spareBundles}, down: &pb.Down{}, tasks: map[uint64]*pb.TaskReport{}}
 	if a := n.allocation; a != nil {
-		hello.Allocation, hello.Settings, n.watcher.TakeOver, n.watcher.Dead = a.name, a.settings, !w.chain.cold, w.dead(n)
+		hello.Allocation, hello.Settings, n.watcher.TakeOver, n.watcher.Dead = a.name, a.settings, !w.chain.cold && !a.afresh, w.dead(n)
+		hello.Keeper, hello.Room = a.keepers != nil, n.keeperRoom
 	}
 }
 

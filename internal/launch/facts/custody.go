@@ -21,24 +21,42 @@ func StoreIsDown(status *pb.Status) bool {
 	return status.GetStoreError() != "" && !status.OnlyDrainFails || status.GetStoreSilentMs() > 0
 }
 
-// ReadySuccessor returns the allocation that has asked for the job, if any.
+// ReadySuccessor returns the allocation that has asked to run the job, if any.
 func ReadySuccessor(status *pb.Status) string {
 	for _, s := range status.GetSuccessors() {
-		if s.Ready {
+		if s.Ready && !s.Keepers {
 			return s.Allocation
 		}
 	}
 	return ""
 }
 
-// Waiting returns the nodes of an allocation that wait to take the job over.
-func Waiting(status *pb.Status, allocation string) []*pb.Hello {
+// ReadyKeepers returns the allocation that has asked to keep the job's checkpoints, or nil.
+func ReadyKeepers(status *pb.Status) *pb.Successor {
 	for _, s := range status.GetSuccessors() {
-		if s.Allocation == allocation {
-			return s.Nodes
+		if s.Ready && s.Keepers {
+			return s
 		}
 	}
 	return nil
+}
+
+// WithKeepers reports whether the allocation that has the job is one of keepers.
+func WithKeepers(status *pb.Status) bool { return LeaderOf(status).GetKeeper() }
+
+// SuccessorNamed returns an allocation that waits to take the job over, or nil.
+func SuccessorNamed(status *pb.Status, allocation string) *pb.Successor {
+	for _, s := range status.GetSuccessors() {
+		if s.Allocation == allocation {
+			return s
+		}
+	}
+	return nil
+}
+
+// Waiting returns the nodes of such an allocation.
+func Waiting(status *pb.Status, allocation string) []*pb.Hello {
+	return SuccessorNamed(status, allocation).GetNodes()
 }
 
 // Own returns a status that lists an allocation's nodes, whether they have the job or wait for it. It is nil if status is.

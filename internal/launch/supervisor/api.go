@@ -43,6 +43,9 @@ type Config struct {
 	Errand                        bool          // the command is an operator's, and does not run the job
 	Rhythm                        time.Duration // as in its History, if it had the same command
 	Blames                        []*pb.Blame   // as in its History
+	Keeping                       *Keeping      // nil unless this allocation is a job of keepers
+	CallsKeepers                  bool          // it is to submit such a job
+	KeepersAhead                  time.Duration // of the time at which it would stop to drain; 0: a few margins
 }
 
 // New returns a job's supervisor, which must have an ID of its own. With strays, an earlier `kedge run` may have left ranks behind.
@@ -69,6 +72,9 @@ type History struct {
 	Blames     []*pb.Blame   // the cases against nodes, of this allocation and earlier ones
 	Rhythm     time.Duration // the longest that the job has had, with its start; 0 until that is known
 	Exam       uint64        // as in pb.Launcher
+	Deadline   time.Time     // the earlier of the one given and the allocation's end
+	Parting    *Result       // how the job has ended, if it has been offered to keepers
+	LastDrain  time.Duration // what it allows for that
 }
 
 // Failure is a launch that has failed, by itself or for a lost node.
@@ -113,6 +119,8 @@ type Observation struct {
 	// Relaunch is a rank's reason why the running launch can save nothing, though its program may not mind. The next one can,
 	// so that is no crash. It comes for the last time with the Exit.
 	Relaunch string
+	// NextStart is when keepers can expect the job's next allocation, or zero.
+	NextStart time.Time
 }
 
 // Exit is how a job's processes ended. failure is empty if all succeeded.
@@ -138,6 +146,7 @@ type Decision struct {
 	Rollback        *pb.Command   // its outcome comes in an observation
 	Probe           []*pb.Hello   // nodes for an empty step, whose outcome does too
 	Summon, Dismiss bool          // the chain's next allocation
+	CallKeepers     time.Duration // for so long
 	Kill            bool
 	HandOver        *pb.Command // sent once the job has no process left; its outcome comes in an observation
 	Err             error

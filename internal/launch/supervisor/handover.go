@@ -29,6 +29,8 @@ type custody struct {
 	inMemory bool      // when the job was last here, only the agents' memory had a saved checkpoint
 	failed   bool      // an earlier hand-over did
 	summoned bool      // the chain's next allocation has been asked for
+	retries  int       // of offers to keepers
+	parting  *Result   // how the job has ended here, if it was offered to keepers
 }
 
 // shaky reports whether the allocation that the job came from may be taking it back unseen, as it does when the lease stands still.
@@ -49,19 +51,28 @@ func (c *custody) settling(at time.Time, st *pb.Status) bool {
 	return len(st.Handover.GetDonors()) > 0 && (c.begun.IsZero() || at.Sub(c.begun).Milliseconds() <= st.GetSettings().GetRestoreWaitMs())
 }
 
-// heir returns the allocation that is ready for the job, if the job can go to it.
-func (s *supervisor) heir() string {
+// canGo reports whether the job could go to another allocation now.
+func (s *supervisor) canGo() bool {
 	st := s.Status
-	if s.launches == 0 || !facts.HeldBy(st, s.layout.Allocation) || st.Waiting != "" || st.StoreError != "" && !st.OnlyDrainFails || s.custody.settling(s.Now, st) {
-		return ""
-	}
-	return facts.ReadySuccessor(st)
+	begun := s.launches > 0 || s.Keeping != nil
+	storeFails := st.GetStoreError() != "" && !st.OnlyDrainFails
+	return begun && facts.HeldBy(st, s.layout.Allocation) && st.Waiting == "" && !storeFails && !s.custody.settling(s.Now, st)
 }
 
-// stopFor is heir, except that a job gets on between two tries, since each costs it a relaunch.
-func (s *supervisor) stopFor() string {
-	if s.custody.failed && (s.phase != running || !facts.Progressed(s.before, s.Status)) {
+// heir returns the allocation that is ready to run the job, if the job can go to it.
+func (s *supervisor) heir() string {
+	if !s.canGo() {
 		return ""
+	}
+	return facts.ReadySuccessor(s.Status)
+}
+
+// stopFor is heir, or keepers that do not stand by. A job gets on between two tries, since each costs it a relaunch.
+func (s *supervisor) stopFor() string {
+	if s.Keeping != nil || s.custody.failed && (s.phase != running || !facts.Progressed(s.before, s.Status)) {
+		return ""
+	} else if s.heir() == "" && s.canGo() && s.stop.keepers.eager {
+		return s.stop.keepers.allocation
 	}
 	return s.heir()
 }
@@ -90,17 +101,17 @@ func (s *supervisor) passOn() bool {
 	if s.result.forHeir { // the stop may have gained another reason since
 		s.result = s.stop.result()
 	}
-	if s.result.Outcome != Stopped || !s.result.Requeue || s.custody.failed && !s.stop.forHeir {
+	goesOn := s.result.Outcome == Stopped && s.result.Requeue && (!s.custody.failed || s.stop.forHeir)
+	if wantsKeepers(s) && (!goesOn || s.heir() == "") {
+		return awaitKeepers(s)
+	} else if !goesOn {
 		return false
 	}
 	switch heir := s.heir(); {
 	case heir != "" && s.unclosed(s.run()) && s.Now.Sub(s.since) < s.NodeWait && !s.stop.late(s.Observation):
 		// The two allocations share a directory, so no rank may be left.
 	case heir != "" && !s.unclosed(s.run()):
-		s.custody.to, s.custody.moved, s.custody.offered, s.custody.refusal = heir, false, true, ""
-		s.say("hand-over", "handing the job over to %s", heir)
-		s.out.HandOver = &pb.Command{Verb: pb.Command_HAND_OVER, From: s.layout.Allocation, To: heir, Id: s.Status.Epoch}
-		s.enter(away)
+		s.offerTo(heir)
 	case s.stop.forHeir:
 		s.takeBack("the other allocation is no longer ready for the job")
 	default:
@@ -108,6 +119,16 @@ func (s *supervisor) passOn() bool {
 	}
 	return true
 }
+
+func (s *supervisor) offerTo(heir string) {
+	s.custody.to, s.custody.moved, s.custody.offered, s.custody.refusal = heir, false, true, ""
+	s.say("hand-over", "handing the job over to %s", heir)
+	s.out.HandOver = &pb.Command{Verb: pb.Command_HAND_OVER, From: s.layout.Allocation, To: heir, Id: s.Status.Epoch}
+	s.enter(away)
+}
+
+// withKeepers reports whether the job was offered to keepers, and is not known to have gone on from there.
+func (c *custody) withKeepers() bool { return c.parting != nil && c.parting.Keepers == c.to }
 
 // couldGiveBack reports whether the job could not begin here, and the allocation that it came from still waits.
 func (c *custody) couldGiveBack(r Result, st *pb.Status) bool {
@@ -136,7 +157,7 @@ func (s *supervisor) followCustody() bool {
 		s.lend()
 	}
 	if s.phase != away && facts.HeldBy(s.Status, own) {
-		c.epoch, c.resumed = s.Status.Epoch, c.resumed || s.run().GetRestoredId()+s.run().GetLastId() > 0
+		c.epoch, c.resumed = s.Status.Epoch, c.resumed || s.Keeping != nil || s.run().GetRestoredId()+s.run().GetLastId() > 0
 		if c.inMemory = facts.OnlyInMemory(s.Status); c.resumed {
 			c.begun = cmp.Or(c.begun, s.Now)
 		}
@@ -149,13 +170,20 @@ func (s *supervisor) followCustody() bool {
 func (s *supervisor) lend() {
 	c, own := &s.custody, s.layout.Allocation
 	leave := func(r Result) {
-		r.Outcome, r.Launches, r.Ousted, r.Elsewhere = Stopped, s.launches, true, true
+		if r.Outcome = Stopped; c.withKeepers() && r.Heir != "" && len(s.Signals) < 2 {
+			r = c.parting.halted(c.halted)
+		}
+		r.Launches, r.Ousted, r.Elsewhere = s.launches, true, true
 		s.out.Result = &r
 	}
 	theirs := s.Status != nil && !facts.HeldBy(s.Status, own)
 	if theirs && (!c.moved || c.to != s.Status.Allocation) {
 		c.to, c.moved, c.begun = s.Status.Allocation, true, time.Time{}
-		s.say("hand-over", "%s has the job; these nodes stay until it has resumed", c.to)
+		until := "it has resumed"
+		if c.withKeepers() {
+			until = "every kept checkpoint is durable or in two of its domains"
+		}
+		s.say("hand-over", "%s has the job; these nodes stay until %s", c.to, until)
 	}
 	c.halted = c.halted || theirs && s.Status.HaltUnixMs != 0
 	if s.HandedOver != nil {
@@ -183,12 +211,19 @@ func (s *supervisor) lend() {
 		if s.recall(); theirs && pressed {
 			s.out.Commands = append(s.out.Commands, &pb.Command{Verb: pb.Command_FORGO, From: s.layout.Allocation})
 		}
+	case s.Status.Epoch > c.epoch && c.withKeepers(): // they have launched nothing
+		s.takeBack("the keepers of " + c.to + " have been lost")
 	case s.Status.Epoch > c.epoch && s.HeirFinished:
 		leave(Result{Heir: c.to, Reason: "the job has finished in " + c.to})
 	case s.Status.Epoch > c.epoch:
 		s.strays, s.out.Dismiss = true, true                                                              // the other may have launched
 		if !s.HeirRuns || s.Now.Sub(s.since) > s.NodeWait || len(s.Signals) > 0 || s.stop.due(s.Now, 0) { // the last two launch nothing
 			s.takeBack(c.to + " has not resumed the job")
+		}
+	case c.refusal != "" && c.withKeepers() && c.retries < keeperRetries && facts.ReadyKeepers(s.Status).GetAllocation() == c.to:
+		if s.Now.Sub(s.since) > waits.RetryEvery { // the job may have no time left to do without them
+			c.retries++
+			s.offerTo(c.to)
 		}
 	case c.refusal != "":
 		s.takeBack(c.refusal)
@@ -210,7 +245,13 @@ func (s *supervisor) recall() {
 func (s *supervisor) takeBack(why string) {
 	s.say("hand-over", "the hand-over has failed, so the job stays here: %s", why)
 	s.strays = s.strays || s.LeavesStrays()
-	s.custody.failed, s.custody.to = true, ""
+	parting, ended := s.custody.parting, s.custody.withKeepers() && !s.stop.forHeir
+	s.custody.failed, s.custody.to, s.custody.parting = true, "", nil
+	if ended {
+		result := parting.halted(s.custody.halted)
+		result.Keepers, s.out.Result = "", &result
+		return
+	}
 	s.stop.callOff()
 	if s.custody.halted {
 		s.stop.reason, s.stop.requeue = haltReason, false

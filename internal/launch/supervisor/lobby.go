@@ -62,6 +62,8 @@ type Lobby struct {
 	halt    *int64 // in its first status
 
 	mostUp                  int
+	stoodBy                 bool      // these are keepers, and have been accepted
+	refused                 time.Time // or since when they have been refused
 	joined, asked, orphaned time.Time
 	hopeful                 time.Time // the last sign that the job is on its way
 }
@@ -70,6 +72,9 @@ type Lobby struct {
 func NewLobby(c Config, site Shape, from string, chained bool, now time.Time) *Lobby {
 	return &Lobby{config: c, shape: site, chained: chained, from: from, joined: now, hopeful: now}
 }
+
+// From returns the allocation that has the job, if that is known.
+func (l *Lobby) From() string { return l.from }
 
 // Doubts returns the allocation that had the job, if it has neither answered with this status nor handed the job over.
 func (l *Lobby) Doubts(status *pb.Status) string {
@@ -83,6 +88,9 @@ func (l *Lobby) Doubts(status *pb.Status) string {
 func (l *Lobby) Decide(g Glimpse) (e Entry) {
 	over := func(end time.Time) bool { return !end.IsZero() && g.Now.After(end) }
 	ours := facts.HeldBy(g.Status, l.shape.Allocation)
+	if !ours && l.config.Keeping == nil && facts.WithKeepers(g.Status) && l.from != g.Status.Allocation { // they have it for whoever comes
+		l.from, l.halt, l.chained, l.hopeful = g.Status.Allocation, nil, false, g.Now
+	}
 	switch {
 	case ours && l.Doubts(g.Status) == "":
 		return Entry{Enter: true} // even after a signal, since there may be checkpoints to drain
@@ -90,6 +98,8 @@ func (l *Lobby) Decide(g Glimpse) (e Entry) {
 		return stopped("got a signal (%v) before the job was handed over", g.Signals[0])
 	case over(l.config.Deadline) || over(g.AllocationEnd):
 		return stopped("the deadline passed before the job was handed over")
+	case l.config.Keeping != nil:
+		e = l.standBy(g)
 	case l.Doubts(g.Status) != "":
 		e = l.mourn(g, ours)
 	case g.Status != nil:
@@ -126,7 +136,7 @@ func (l *Lobby) ask(g Glimpse) (e Entry) {
 		return Entry{Err: errcode.New(errcode.Invalid, "--take-over needs other nodes than the job has, and it has %s still; leave those out, or stop it first with `kedge halt`", facts.List(shared))}
 	case l.halt == nil:
 		l.from, l.halt = st.Allocation, new(st.HaltUnixMs)
-	case st.HaltUnixMs != 0 && st.HaltUnixMs != *l.halt:
+	case st.HaltUnixMs != 0 && st.HaltUnixMs != *l.halt && l.config.Keeping == nil: // keepers may still be needed
 		return stopped(haltReason)
 	}
 	// It waits for its job's last checkpoint, or is in its last drain.
@@ -141,7 +151,7 @@ func (l *Lobby) ask(g Glimpse) (e Entry) {
 	if enough := up >= all || up >= all-l.config.Spares && g.Now.Sub(l.joined) > waits.JoinWait; !enough || g.Now.Sub(l.asked) < waits.LookEvery {
 		return e
 	}
-	if l.asked.IsZero() {
+	if l.asked.IsZero() && !l.config.Keeping.standsBy() {
 		e.Events = []Event{{Kind: "hand-over", Text: "asking " + l.from + " to hand the job over"}}
 	}
 	l.asked, e.Ask = g.Now, &pb.Command{Verb: pb.Command_TAKE_OVER, From: l.from, To: l.shape.Allocation}

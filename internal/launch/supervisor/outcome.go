@@ -58,7 +58,9 @@ func (s *supervisor) settle() {
 	if missed := len(s.result.missed); missed > 0 {
 		s.result.Reason += "; it missed " + health.Count(missed, "pin")
 	}
-	s.out.Result = &s.result
+	if !leaveToKeepers(s) {
+		s.out.Result = &s.result
+	}
 }
 
 // unsettled reports whether there is more to hear of the job's end.

@@ -32,6 +32,7 @@ type Result struct {
 	Ousted       bool               // another supervisor has the job now
 	Elsewhere    bool               // another allocation's nodes have its checkpoints, so this one has nothing to drain
 	Heir         string             // the allocation that has taken it over
+	Keepers      string             // or the one that keeps its checkpoints, and runs no model
 	Left         *pb.Left           // a checkpoint newer than Durable, which stays on the nodes' disks
 	Undecided    bool               // it has finished, if its last checkpoint is saved during the drain
 	earlierHalt  *int64             // as in stopper
@@ -51,6 +52,9 @@ func (r Result) String() string {
 	if r.Heir != "" {
 		text = "handed over: " + r.Reason
 	}
+	if r.Keepers != "" {
+		text += ". Its checkpoints are with the keepers of " + r.Keepers
+	}
 	if r.Left != nil {
 		text += fmt.Sprintf(". Checkpoint %d (step %d) is only on the nodes' disks, so use the same nodes", r.Left.Id, r.Left.Step)
 	}
@@ -63,7 +67,7 @@ func (r Result) String() string {
 // Event is a step that Run took.
 type Event struct {
 	Time time.Time
-	// One of agents, launch, resume, saving, failure, rollback, spare, evict, blame, clear, resize, wait, watch, halt, hand-over, drain and requeue.
+	// One of agents, launch, resume, saving, failure, rollback, spare, evict, blame, clear, resize, wait, watch, halt, hand-over, drain, flags and requeue.
 	Kind  string
 	Text  string
 	Run   string   // of a launch
@@ -82,9 +86,15 @@ func (r *Result) CreditLastSave() {
 func (r *Result) HeedHalt(unixMs int64, count uint64) {
 	newer := unixMs != 0 && r.earlierHalt != nil && unixMs != *r.earlierHalt
 	more := r.earlierHalts != nil && count > *r.earlierHalts
-	if r.Requeue && (newer || more) {
+	*r = r.halted(newer || more)
+}
+
+// halted returns the result of a job that has stopped, and that the user may have halted since.
+func (r Result) halted(is bool) Result {
+	if is && r.Requeue {
 		r.Requeue, r.Halted, r.Reason = false, true, r.Reason+", and then "+haltReason
 	}
+	return r
 }
 
 // LeaveUndrained takes in that the deadline has ended the wait for the last drain. A job that

@@ -39,7 +39,9 @@ type stopper struct {
 	owed       int           // other checkpoints that the last drain waits for
 	onDisks    bool          // a save does not wait for the store
 
-	heir string // the allocation that waits for the job to stop, if any
+	heir    string  // the allocation that waits for the job to stop, if any
+	keepers standby // that would take its last checkpoint
+	keeping bool    // this allocation is such a one, and drains all the time
 
 	reason  string // empty until a stop is due
 	requeue bool
@@ -91,7 +93,9 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 		s.reason, s.requeue = haltReason, false
 	case s.due(o.Now, step):
 		s.reason = fmt.Sprintf("the deadline is in %v", s.deadline.Sub(o.Now).Round(time.Second))
-		if s.drainTakes > 0 && !s.skipsDrain() {
+		if s.keepers.allocation != "" {
+			s.reason += ", and the keepers of " + s.keepers.allocation + " stand by"
+		} else if s.drainTakes > 0 && !s.skipsDrain() {
 			s.reason += fmt.Sprintf(", and a drain takes %v", s.drainTakes.Round(time.Millisecond))
 		}
 		if s.pins > 0 {
@@ -174,9 +178,9 @@ func (s *stopper) measure(d *pb.DrainStatus) {
 
 func (s *stopper) margin() time.Duration { return min(waits.MaxMargin, s.deadline.Sub(s.started)/10) }
 
-// drainLead is how long before the deadline the drains of the pins, of what the store is owed, and of the last checkpoint
+// storeLead is how long before the deadline the drains of the pins, of what the store is owed, and of the last checkpoint
 // have to start. Other jobs share the store, so it allows half as much again as was measured.
-func (s *stopper) drainLead() time.Duration {
+func (s *stopper) storeLead() time.Duration {
 	if s.skipsDrain() {
 		return s.margin() / 4 // for the last copies to reach the disks
 	}

@@ -41,6 +41,7 @@ type supervisor struct {
 	narrator narrator
 	retreat  retreat
 	custody  custody
+	keeper   keeper
 	ahead    readAhead
 	memos    memoLine
 	court    court
@@ -81,7 +82,7 @@ func newSupervisor(c Config, shape Shape, name string, now time.Time) *superviso
 		layout:   layout{Shape: shape, given: shape.Ranks > 0, spares: c.Spares, watched: c.Watched, joined: now, used: map[string]bool{}},
 		narrator: narrator{missed: map[string]bool{}, disks: map[string]bool{}},
 		pulse:    pulse{hangAfter: c.HangAfter, inherited: c.Rhythm, toTheEnd: shape.Direct && c.HangAfter > 0},
-		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.Watched, sameNodes: c.SameNodes},
+		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.Watched, sameNodes: c.SameNodes, keeping: c.Keeping != nil},
 	}
 	s.court = court{Judge: blame.New(c.Blames, now), layout: &s.layout, seen: &s.Observation, out: &s.out}
 	if s.sizer = (sizer{layout: &s.layout, declared: c.Sizes}); len(c.Sizes) > 0 {
@@ -110,6 +111,7 @@ func (s *supervisor) Decide(o Observation) Decision {
 	s.hearProbe()
 	s.narrate()
 	s.forgo()
+	s.stop.keepers.follow(s.Now, s.Status, &s.out)
 	s.stop.heir = s.stopFor()
 	if reason := s.stop.update(o, s.run(), s.pulse.longest); reason != "" {
 		s.say("halt", "stopping: %s", reason)
@@ -118,6 +120,7 @@ func (s *supervisor) Decide(o Observation) Decision {
 		s.stop.stopForRelaunch(s.Now, s.run(), why, &s.out)
 	}
 	s.summon()
+	prepareForKeepers(s)
 	// One observation can take the job from a failure to its relaunch.
 	if s.phase == running {
 		s.supervise()
@@ -163,13 +166,14 @@ func (s *supervisor) run() *pb.RunStatus {
 func (s *supervisor) History() History {
 	return History{Launches: s.launches, RunID: s.ownRun, Run: s.run(), Before: s.before, Last: s.last, StartUp: s.startUp.took, UnderWay: s.phase == running || s.phase == blaming,
 		Serving: s.Status != nil && s.Status.Waiting == "", Heir: s.custody.to, Unfinished: s.Unfinished, Reached: s.Reached,
-		Failure: s.failure.counted(s.failures, s.before, s.last), Rhythm: s.pulse.rhythm(), Blames: s.court.Cases(), Exam: s.court.exam.serial}
+		Failure: s.failure.counted(s.failures, s.before, s.last), Rhythm: s.pulse.rhythm(), Blames: s.court.Cases(), Exam: s.court.exam.serial,
+		Deadline: s.stop.deadline, Parting: s.custody.parting, LastDrain: s.stop.lastDrain()}
 }
 
 func (s *supervisor) Calm(while time.Duration) bool {
 	run := s.run()
 	return s.phase == running && run != nil && s.Status.Waiting == "" && run.Connected == run.Size && len(s.layout.down(s.Status)) == 0 &&
-		s.pulse.died.IsZero() && s.Suspended == 0 && s.court.exam.hang == "" && s.stop.reason == "" && !s.stop.due(s.Now.Add(while), s.pulse.longest) &&
+		s.pulse.died.IsZero() && s.Suspended == 0 && s.court.exam.hang == "" && s.stop.reason == "" && !s.stop.overtime(s.Now) && !s.stop.due(s.Now.Add(while), s.pulse.longest) &&
 		(s.HangAfter == 0 || s.Now.Add(while).Sub(s.pulse.heard) < s.HangAfter)
 }
 
@@ -281,7 +285,10 @@ func (s *supervisor) check(run *pb.RunStatus) {
 const lateAgents = "every agent to join"
 
 func (s *supervisor) place() {
-	if s.stop.reason != "" {
+	if s.Keeping != nil {
+		keep(s)
+		return
+	} else if s.stop.reason != "" {
 		s.end(s.stop.result())
 		return
 	}

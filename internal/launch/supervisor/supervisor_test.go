@@ -47,6 +47,7 @@ type world struct {
 	recalls    []string
 	handedOver *Exit
 	summons    []time.Time
+	nextStart  time.Time
 
 	tape []frame
 }
@@ -79,7 +80,7 @@ func (w *world) step(e *Exit) {
 	if e != nil {
 		w.leave()
 	}
-	o := Observation{Now: w.clock, Exit: e, Signals: w.sent, RolledBack: w.rolledBack, Probed: w.probed, HandedOver: w.handedOver}
+	o := Observation{Now: w.clock, Exit: e, Signals: w.sent, RolledBack: w.rolledBack, Probed: w.probed, HandedOver: w.handedOver, NextStart: w.nextStart}
 	w.rolledBack, w.probed, w.handedOver = nil, nil, nil
 	if !w.silent {
 		o.Status = proto.CloneOf(healthtest.Marked(w.state))

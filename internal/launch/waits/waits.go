@@ -77,11 +77,16 @@ const (
 	SettleWait = 5 * time.Second
 	// MaxMargin covers the last save, and a scheduler whose clock runs ahead.
 	MaxMargin = 2 * time.Minute
+	// KeepersGrace lets keepers that stand by find a new leader, and offer themselves again.
+	KeepersGrace = 3 * AskTimeout
 	// LauncherLost is how long the agents hear nothing of `kedge run` before they end its job. It has missed six beats by then.
 	LauncherLost = 6 * CalmEvery
 	// OustWait lets a `kedge run` that has lost its agents see that another has the job, and end its own.
 	OustWait = CalmEvery + AskTimeout + 2*TermGrace
 )
+
+// KeepersAhead is how long a small job gets to start, before the job that has such a margin would have to drain. All of that time is paid for if it starts at once.
+func KeepersAhead(margin time.Duration) time.Duration { return 5 * margin / 2 }
 
 // Asking Slurm, whose controller all jobs share.
 const (

@@ -185,7 +185,7 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 		d.fleet.GiveUpNodes(r.command)
 		return &pb.Answer{}
 	case verb == pb.Command_TAKE_OVER:
-		return verdict(d.handover.Offer(r.command.From, r.command.To))
+		return verdict(d.handover.Offer(r.command))
 	case verb == pb.Command_FORGO || verb == pb.Command_GIVE_BACK:
 		d.handover.NoteLeaving(r.command)
 		return verdict(nil)

@@ -17,6 +17,7 @@ var errTooLate = errcode.New(errcode.Invalid, "it is too late to halt, since `ke
 func (d *Desk) hearLauncher(launcher *pb.Launcher) {
 	d.supervised, d.failuresInARow = d.term.Now(), launcher.GetFailuresInARow()
 	d.blames = launcher.GetBlames()
+	d.handover.HearLauncher(launcher)
 	if launcher.GetName() != d.requeuer {
 		d.requeuer = ""
 	}

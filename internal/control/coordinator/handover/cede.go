@@ -23,7 +23,7 @@ func (h *Handover) Cede(command *pb.Command) func() (done bool, err error) {
 			return true, errcode.New(errcode.Replaced, "allocation %q has the job", holder)
 		case command.Id != h.cat.Epoch():
 			return true, notHandedOver("the cluster has started again")
-		case h.halted:
+		case h.halted && h.bids[command.To] == nil: // keepers launch nothing
 			return true, notHandedOver("it was halted")
 		}
 		if wait, err := h.awaitsQuiet(command.To, asked); wait || err != nil {

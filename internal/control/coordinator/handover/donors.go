@@ -2,7 +2,6 @@ package handover
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -35,12 +34,12 @@ func (h *Handover) stepDonors() {
 		h.fleet.Forget(overdue)
 	}
 	if h.mayGoBack() || h.cat.Cession != nil || h.dependence() != "" {
-		h.closeProofs()
+		h.proofs.Close()
 		return
-	} else if !h.storeProven() {
+	} else if !h.proofs.Hold(h.collector.Pinned) {
 		return
 	}
-	h.closeProofs()
+	h.proofs.Close()
 	h.tell("the job no longer needs allocation " + strings.Join(h.cat.Next.Handover.Donors, ", "))
 	h.collector.Review()
 	for _, n := range h.fleet.Heard() {
@@ -73,9 +72,9 @@ func (h *Handover) resumed() bool {
 	return h.cat.HasSaved || h.cat.Run.GetContinues() || restored != nil && len(h.copies.HealthOf(restored).Short()) == 0
 }
 
-// mayGoBack reports whether the donors are to stay, even if no checkpoint needs them.
+// mayGoBack reports whether the donors are to stay, even if no checkpoint needs them. Keepers have no model that could fail to start.
 func (h *Handover) mayGoBack() bool {
-	return !h.resumed() && !h.halted && (h.cat.GivenBack || !h.forgone)
+	return !h.resumed() && !h.halted && !h.fleet.Keepers.Only() && (h.cat.GivenBack || !h.forgone)
 }
 
 // unbegun reports whether the job has come here, and has neither resumed nor a rank that could resume it.
@@ -106,34 +105,6 @@ func (h *Handover) patience() (wait time.Duration, needed bool) {
 func (h *Handover) atStake(k *pb.Checkpoint) bool {
 	stays := h.copies.IsLocal(k.Record.Id) || !h.copies.Retaining()
 	return stays && !catalog.Secure(k) && h.cat.History().Usable(k) && (!h.cat.Relic(k) || h.copies.Whole(k))
-}
-
-// storeProven reports whether the store is shown to have each kept checkpoint of which the donors have the nodes' last copies.
-func (h *Handover) storeProven() bool {
-	proven := !slices.ContainsFunc(h.cat.Checkpoints, h.copies.Summaries.Awaited)
-	for _, k := range h.cat.Checkpoints {
-		id := k.Record.Id
-		if !h.needsProof(k) {
-			continue
-		}
-		if h.proofs[id] == nil {
-			h.proofs[id] = h.work.NewProof(k)
-		}
-		proven = h.proofs[id].Holds(h.collector.Pinned(id)) && proven
-	}
-	return proven
-}
-
-func (h *Handover) needsProof(k *pb.Checkpoint) bool {
-	onlyDonated := func(b *pb.Bundle) bool { return len(h.copies.Holders(b)) > 0 && len(h.copies.OwnHolders(b)) == 0 }
-	return catalog.Secure(k) && slices.ContainsFunc(k.Record.Bundles, onlyDonated)
-}
-
-func (h *Handover) closeProofs() {
-	for _, id := range slices.Sorted(maps.Keys(h.proofs)) {
-		h.proofs[id].Close()
-	}
-	clear(h.proofs)
 }
 
 // dependence says why the donors may still be needed, or is empty.

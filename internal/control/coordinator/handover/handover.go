@@ -34,18 +34,18 @@ type Handover struct {
 	collector *collect.Collector
 
 	lobby
-	proofs   map[uint64]*storework.Proof // by checkpoint, once nothing else keeps the donors
-	recalled time.Time                   // when a donor that had been given up came back
-	ceding   bool                        // the store is being told
-	halted   bool                        // by its user, so the job goes neither on to a successor nor back to the donors
-	forgone  bool                        // by a donor, which would not take the job back
+	proofs   *storework.Proofs // once nothing else keeps the donors
+	recalled time.Time         // when a donor that had been given up came back
+	ceding   bool              // the store is being told
+	halted   bool              // by its user, so the job goes neither on to a successor nor back to the donors
+	forgone  bool              // by a donor, which would not take the job back
 }
 
 // New returns the Handover of a new leader.
 func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirmer, ru *runs.Runs, ts *tasks.Tasks, wk *storework.Work, at *attempts.Attempts, co *collect.Collector) *Handover {
 	return &Handover{
 		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi, runs: ru, tasks: ts, work: wk, attempts: at, collector: co,
-		lobby: lobby{waiting: map[uint64]*pb.Hello{}}, proofs: map[uint64]*storework.Proof{},
+		lobby: lobby{waiting: map[uint64]*pb.Hello{}, bids: map[string]*bid{}}, proofs: wk.NewProofs(),
 	}
 }
 
@@ -87,10 +87,10 @@ func (h *Handover) Describe(s *pb.Status, supervised time.Time) {
 		s.Handover.Secured, s.Handover.Waiting = true, "the store log has yet to say so"
 	case dependence != "":
 		s.Handover.Waiting = dependence
-	case len(h.proofs) > 0:
+	case h.proofs.Begun():
 		s.Handover.Waiting = "the store's files are being checked before the old nodes' copies go"
 	default:
-		s.Handover.Secured, s.Handover.Waiting = !slices.ContainsFunc(h.cat.Checkpoints, h.needsProof), "the job has yet to settle on its new nodes"
+		s.Handover.Secured, s.Handover.Waiting = !slices.ContainsFunc(h.cat.Checkpoints, h.proofs.Needed), "the job has yet to settle on its new nodes"
 	}
 }
 

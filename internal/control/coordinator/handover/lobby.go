@@ -20,6 +20,8 @@ type lobby struct {
 	waiting   map[uint64]*pb.Hello // by session
 	dismissed []Farewell           // they have yet to be told
 	offer     offer
+	bids      map[string]*bid // by allocation
+	lastDrain lastDrain
 }
 
 // Farewell is the last message for a donor's session.
@@ -82,18 +84,28 @@ func (l *lobby) nodesOf(allocation string) (count int) {
 
 // ready reports whether an allocation's offer stands, and it has lost no node since.
 func (h *Handover) ready(allocation string) bool {
+	if b := h.bids[allocation]; b != nil {
+		return h.stands(b) && h.refusal(b) == ""
+	}
 	return h.offer.allocation == allocation && h.term.Since(h.offer.at) < offerLasts && h.nodesOf(allocation) >= max(1, h.offer.nodes)
 }
 
 // Offer takes in a TAKE_OVER. The first successor keeps its place for as long as it is ready.
-func (h *Handover) Offer(from, to string) error {
+func (h *Handover) Offer(command *pb.Command) error {
+	from, to := command.From, command.To
 	switch holder := cmp.Or(h.cat.Cession.GetTo(), h.cat.Stored.Allocation); {
 	case holder == to:
 		return nil
 	case holder != from:
 		return errcode.New(errcode.Denied, "allocation %q has taken the job over first", holder)
+	case len(h.keepersOf(to)) > 0:
+		h.takeBid(command)
+		return nil
 	case h.offer.allocation != to && h.ready(h.offer.allocation):
 		return errcode.New(errcode.Denied, "allocation %q is taking the job over already", h.offer.allocation)
+	}
+	if h.nodesOf(to) == 0 { // they may turn out to be keepers
+		return nil
 	}
 	known := h.ready(to)
 	if h.offer = (offer{to, h.nodesOf(to), h.term.Now()}); !known && h.ready(to) {
@@ -111,7 +123,8 @@ func (h *Handover) successors() (all []*pb.Successor) {
 	}
 	for _, hello := range slices.SortedFunc(maps.Values(h.waiting), inOrder) {
 		if len(all) == 0 || all[len(all)-1].Allocation != hello.Allocation {
-			all = append(all, &pb.Successor{Allocation: hello.Allocation, Ready: h.ready(hello.Allocation)})
+			all = append(all, &pb.Successor{Allocation: hello.Allocation, Ready: h.ready(hello.Allocation), Keepers: hello.Keeper})
+			h.describeBid(all[len(all)-1])
 		}
 		last := all[len(all)-1]
 		last.Nodes = append(last.Nodes, hello)

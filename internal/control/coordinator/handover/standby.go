@@ -1,0 +1,193 @@
+package handover
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/sizing"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/placement"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// bid is the offer of an allocation of keepers. It stands beside that of one which would run the job, in case that fails.
+type bid struct {
+	offer
+	first    time.Time // of the bids that will do, the oldest counts
+	standsBy bool
+	end      time.Time // zero if they have no limit
+	unfit    string    // why so many nodes as the offer has cannot hold the checkpoints
+}
+
+// lastDrain is what the job's launcher has said of its end.
+type lastDrain struct {
+	deadline time.Time // zero if it has none
+	allowed  time.Duration
+}
+
+// HearLauncher takes in how long keepers would have to last.
+func (h *Handover) HearLauncher(l *pb.Launcher) {
+	h.lastDrain = lastDrain{h.after(l.GetLeftMs()), time.Duration(l.GetLastDrainMs()) * time.Millisecond}
+}
+
+// after is zero for 0.
+func (h *Handover) after(ms int64) time.Time {
+	if ms == 0 {
+		return time.Time{}
+	}
+	return h.term.Now().Add(time.Duration(ms) * time.Millisecond)
+}
+
+func (l *lobby) keepersOf(allocation string) (keepers []*pb.Hello) {
+	for _, hello := range l.waiting {
+		if hello.Allocation == allocation && hello.Keeper {
+			keepers = append(keepers, hello)
+		}
+	}
+	return keepers
+}
+
+// takeBid takes in a TAKE_OVER by keepers. The status shows whether they will do.
+func (h *Handover) takeBid(command *pb.Command) {
+	maps.DeleteFunc(h.bids, func(_ string, b *bid) bool { return h.term.Since(b.at) >= offerLasts })
+	known := h.ready(command.To)
+	b := cmp.Or(h.bids[command.To], &bid{first: h.term.Now()})
+	b.allocation, b.at, b.standsBy, b.end = command.To, h.term.Now(), command.Wait, h.after(command.LeftMs)
+	if b.unfit != "" || h.runs.ConnectedRanks() > 0 && !h.cat.Run.GetStop() {
+		b.nodes = 0 // so their room is judged again. Once the job has stopped for them, a refusal would come too late
+	}
+	if h.bids[command.To] = b; !known && h.ready(command.To) {
+		h.tell(fmt.Sprintf("allocation %s is ready to keep the job's checkpoints, with %d nodes", command.To, b.nodes))
+	}
+}
+
+// refusal says why a bid does not count, or is empty.
+func (h *Handover) refusal(b *bid) string {
+	if why := h.flaw(b); why != "" {
+		return why
+	}
+	for _, name := range slices.Sorted(maps.Keys(h.bids)) {
+		if other := h.bids[name]; cmp.Or(other.first.Compare(b.first), cmp.Compare(name, b.allocation)) < 0 && h.stands(other) && h.flaw(other) == "" {
+			return "the keepers of " + name + " were first"
+		}
+	}
+	return ""
+}
+
+func (h *Handover) stands(b *bid) bool {
+	return h.term.Since(b.at) < offerLasts && h.nodesOf(b.allocation) > 0
+}
+
+// flaw judges the nodes that are there now, so the loss of one need not end the bid.
+// Keepers that outlast the job's allocation are always a better place for the drain, however long that has become.
+func (h *Handover) flaw(b *bid) string {
+	if keepers := h.keepersOf(b.allocation); len(keepers) != b.nodes {
+		b.nodes, b.unfit = len(keepers), h.misfit(keepers)
+	}
+	left := b.end.Sub(h.term.Now()).Round(time.Second)
+	switch outlasts := !h.lastDrain.deadline.IsZero() && b.end.After(h.lastDrain.deadline); {
+	case b.unfit != "" || b.end.IsZero() || outlasts:
+		return b.unfit
+	case b.end.Before(h.term.Now().Add(h.lastDrain.allowed)):
+		return fmt.Sprintf("they have %v left, and the last drain needs %v; give them a longer time limit", left, h.lastDrain.allowed.Round(time.Second))
+	case b.standsBy && b.end.Before(h.lastDrain.deadline):
+		return fmt.Sprintf("they have %v left, and the job has %v; give them a longer time limit, or --take-over", left, h.lastDrain.deadline.Sub(h.term.Now()).Round(time.Second))
+	}
+	return ""
+}
+
+// misfit says why some keepers could not hold all that a stop may leave undrained, or is empty.
+func (h *Handover) misfit(keepers []*pb.Hello) string {
+	slices.SortFunc(keepers, func(a, b *pb.Hello) int { return cmp.Compare(a.Name, b.Name) })
+	sizes, slack := h.bundleSizes()
+	cover, shelves := placement.NewCover(2), make([]placement.Shelf, len(keepers))
+	var room, bytes int64
+	for i, k := range keepers {
+		cover.Add(placement.Place{Rack: k.Domain})
+		shelves[i] = placement.Shelf{Name: k.Name, Place: placement.Place{Rack: k.Domain}, Room: k.Room - sizing.KeeperFetches*slack}
+		if k.Diskless && len(sizes) > 0 {
+			shelves[i].Room -= slices.Max(sizes)
+		}
+		room += min(k.Room, maxRoom)
+	}
+	if !cover.Suffices() {
+		return "they are all in one domain, whose loss would take every copy; ask for nodes in two racks or more"
+	}
+	count, wanted := h.mostUndrained(), min(max(2, int(h.term.Settings().Copies)), cover.Racks())
+	var parcels []placement.Parcel
+	for _, size := range slices.Repeat(sizes, count) {
+		parcels, bytes = append(parcels, placement.Parcel{Bytes: size}), bytes+size
+	}
+	if _, fits := placement.Shelve(parcels, shelves, wanted); !fits {
+		return fmt.Sprintf("their %d nodes have %v of room, and %d copies of %d checkpoints take %v, in as many domains; ask for more nodes, or lower --keep",
+			len(keepers), units.Size(room), wanted, count, units.Size(int64(wanted)*bytes))
+	}
+	return ""
+}
+
+// maxRoom keeps a sum from overflowing, if nodes have no cap.
+const maxRoom = 1 << 48
+
+// bundleSizes returns the room that each bundle of the next checkpoint is likely to take, and the most that compression takes off one.
+func (h *Handover) bundleSizes() (sizes []int64, slack int64) {
+	if candidates := h.cat.Candidates(); len(candidates) > 0 {
+		for _, b := range candidates[0].Record.Bundles {
+			size := cmp.Or(copies.PackedBytes(h.copies.Holders(b)), b.Bytes)
+			sizes, slack = append(sizes, size), max(slack, b.Bytes-size)
+		}
+	}
+	if len(sizes) == 0 {
+		for _, n := range h.fleet.Live() {
+			sizes = append(sizes, n.StateBytes())
+		}
+	}
+	return sizes, slack
+}
+
+// mostUndrained counts the checkpoints of --keep, and those that are bound for the store however many follow them.
+func (h *Handover) mostUndrained() int {
+	count := h.fleet.Keep()
+	for _, k := range h.cat.Checkpoints {
+		if id := k.Record.Id; h.atStake(k) && h.collector.BoundForStore(id) {
+			count++
+		}
+	}
+	return count
+}
+
+// gatherTime is 0 until a save has been timed. A keeper takes bytes in no more slowly than a partner did in the median of those.
+func (h *Handover) gatherTime(keepers int) time.Duration {
+	var took []int64
+	for _, e := range h.cat.Events {
+		if e.Kind == "saved" {
+			took = append(took, max(1, e.TookMs))
+		}
+	}
+	candidates := h.cat.Candidates()
+	if len(took) == 0 || len(candidates) == 0 || len(candidates[0].Record.Bundles) == 0 {
+		return 0
+	}
+	slices.Sort(took)
+	var largest, bytes int64
+	for _, b := range candidates[0].Record.Bundles {
+		largest, bytes = max(largest, b.Bytes), bytes+b.Bytes
+	}
+	ending := placement.Ending{Nodes: len(h.fleet.Live()), Apart: true, Bytes: bytes * int64(h.mostUndrained()), Copies: h.fleet.CopiesWanted(),
+		Rate: 1000 * float64(max(1, largest)) / float64(took[len(took)/2])}
+	return max(time.Millisecond, ending.Gather(keepers))
+}
+
+// describeBid adds what the status says of keepers. Once they have been given the job, their nodes leave the lobby one by one.
+func (h *Handover) describeBid(s *pb.Successor) {
+	if b := h.bids[s.Allocation]; b != nil && h.stands(b) && h.cat.Cession.GetTo() != s.Allocation {
+		s.StandsBy, s.Refusal = b.standsBy, h.refusal(b)
+		s.GatherMs = h.gatherTime(b.nodes).Milliseconds()
+		if !b.end.IsZero() {
+			s.LeftMs = max(1, b.end.Sub(h.term.Now()).Milliseconds())
+		}
+	}
+}

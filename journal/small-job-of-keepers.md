@@ -1,0 +1,41 @@
+# A small job of keepers
+
+## The problem
+
+A change of allocation was the largest loss in the projection, at 5.0 of 10.4%. The hand-over that was built for it needs two large allocations at once, which four of six sites' guides rule out. A trial by hand sent a job of 32 nodes by way of 4, and cut its standstill from 82.5 s to 20.9 s. It needed a signal by hand, since the old nodes waited for a resume that never came, and `--take-over` was dropped in silence for an errand.
+
+## Keepers have no turn
+
+| Place of the small job | Why, or why not |
+|---|---|
+| A member of the chain, with a phase of its own in the turn log | Every rule of `turns.Decide` would need a case for it: who may end the chain, what `scancel` of the holder means, who outlasts whom. Jobs with plain `--requeue`, or with no Slurm, would get nothing. |
+| The user's script, submitted again with fewer nodes | Its steps before and after `kedge run` would run on the wrong nodes, and its `--signal` would stop the keepers at once. |
+| **An errand that takes the job over, and that the chain knows only as a job to cancel** | One rule covers the way on: any `kedge run` that finds the job with keepers takes it from them. The turn log says "free", as after any stop. |
+
+The keepers use the same supervisor as a model does, with one function in place of the launch. So they hand on, take back and recall by the code that the simulation already tries.
+
+## When the job stops
+
+Keepers make a *bid*, which stands beside the offer of a successor with a model. The leader alone judges it, since only it hears both launchers. A bid is judged by the nodes that are there now, so the loss of one keeper in 150 does not stop the job. An offer lapses with its first lost node.
+
+The job's lead before its deadline is the lesser of two: that for the store, and that for the gathering. If the keepers' limit is near, the second grows until they have 1.5 drains left at the stop. So nothing has to be switched when they go: the lead is the store's again, and the stop is overdue.
+
+The gathering's time is not measured beforehand. It is worked out from the median save, in which a partner took in one bundle. That includes the ranks' skew and the compression, so it errs towards stopping early.
+
+## An end that was not planned
+
+A job that has computed past the store's lead can no longer drain, whatever ends it. So a halt, a cancel, a give-up and a finish all drain in place while the keepers stand by, and go to them at the last moment. The first design sent every end to the keepers at once. That would have cost a finished job one more large allocation, only to exit with 0.
+
+The keepers could have recorded the finish themselves. But then the job's script would never see status 0, and success would have a second definition.
+
+## What the tests found
+
+- The first end-to-end run lost its checkpoint. A supervisor with no launch takes another allocation's status for a rival, so the keepers left in the middle of handing on. They now count as begun once they have the job, and nothing makes them start again.
+- Once the job was ceded, the keepers' agents left the lobby one by one, and the old leader then called the rest too few. Their launcher could have ended at that word. The simulation found it in seed 65.
+- Keepers that only just had the room were accepted, and refused after the job had stopped. Room is no longer judged anew from the stop on.
+- Keepers were first refused whenever they had less than 1.5 drains left. A stall of the store in the last minutes would then have stopped the job and barred its only way out. Any that outlast the job now count.
+- One bug was older than keepers. In a new allocation of tight diskless nodes, a first save that went through the store and was cut off by a relaunch left copies that nothing accounted for, and no restore had room again. A run that began in this epoch can have no record elsewhere, so its copies now go.
+
+## Flags that do not apply
+
+Release 0.6.0 says that a model's flags do not apply to an errand, so a script may pass them, and a refusal would break it. They are now named in the log. `--take-over` is refused, since the command would do something else than was asked. The list is of the flags that do apply, so a new one is reported until someone has thought about it.
