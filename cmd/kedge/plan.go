@@ -88,7 +88,9 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.DurationVar(&c.Work, "work", c.Work, "the run's length with no checkpoints and no failures")
 	flags.DurationVar(&c.Interval, "interval", c.Interval, "work between checkpoints")
 	flags.DurationVar(&c.Allocation, "allocation-time", 0, "the length of an allocation (default: the run fits in one)")
-	flags.Var(&c.Change, "change", "how the job gets to its next allocation: through the store, or as with kedge run --chain or --same-nodes")
+	flags.Var(&c.Change, "change", "how the job gets to its next allocation: by a drain from all nodes or from keepers, or as with kedge run --chain or --same-nodes")
+	flags.IntVar(&c.Keepers, "keepers", 0, "the nodes that drain, with --change shrink or keeper-job (default best)")
+	flags.Var((*units.Size)(&c.KeeperRoom), "keeper-room", "the disk of one of those, or its memory if it has none (default enough)")
 	flags.DurationVar(&c.Queue, "queue", 0, "the wait for each allocation")
 	flags.DurationVar(&c.Overhead, "allocation-overhead", c.Overhead, "the time in each that goes to starting and ending the agents")
 	flags.Func("spares", "the `number` of nodes held to replace dead ones (default best)", func(text string) error {
@@ -115,6 +117,7 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.DurationVar(&c.Notice, "notice", c.Notice, "from a fault until the next launch")
 	flags.DurationVar(&c.Relaunch, "relaunch", c.Relaunch, "from a launch until the ranks call kedge_restore, less --set-up; the job's own, if --store has it")
 	flags.DurationVar(&c.SetUp, "set-up", c.SetUp, "the model's own, at each launch; none by default if --relaunch or --store gives the whole time")
+	flags.DurationVar(&c.Remembered, "remembered", 0, "the part of --set-up that the model has Kedge remember, and so skips after a fault")
 	flags.DurationVar(&c.NodeWait, "node-wait", c.NodeWait, "how long a job with no spare left waits before it gives up its allocation")
 	flags.StringVar(&location, "store", "", "the store of a job that kedge run has resumed (default $KEDGE_STORE)")
 	flags.DurationVar(&c.RestoreWait, "restore-wait", c.RestoreWait, "how long a restore waits for dead nodes before it takes an older checkpoint")

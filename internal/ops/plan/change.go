@@ -6,7 +6,6 @@ import (
 
 	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/launch/waits"
 )
 
 // Change is how a job gets from one allocation to the next. It is the value of a flag.
@@ -15,6 +14,10 @@ type Change string
 const (
 	// Drain goes through the store.
 	Drain Change = "drain"
+	// Shrink does too, but gives most nodes back once keepers have the checkpoint.
+	Shrink Change = "shrink"
+	// KeeperJob leaves it to a small job, as with `kedge run --keeper-job`. That is taken to start when it is submitted.
+	KeeperJob Change = "keeper-job"
 	// HandOver goes from node to node, as with `kedge run --chain`. The successor is taken to start when it is asked for.
 	HandOver Change = "hand-over"
 	// SameNodes leaves the checkpoint on the nodes' disks.
@@ -22,14 +25,14 @@ const (
 )
 
 // Type implements pflag.Value.
-func (Change) Type() string { return "drain|hand-over|same-nodes" }
+func (Change) Type() string { return "drain|shrink|keeper-job|hand-over|same-nodes" }
 
 func (c Change) String() string { return string(c) }
 
 // Set implements pflag.Value.
 func (c *Change) Set(text string) error {
-	if !slices.Contains([]Change{Drain, HandOver, SameNodes}, Change(text)) {
-		return errors.New("give drain, hand-over or same-nodes")
+	if !slices.Contains([]Change{Drain, Shrink, KeeperJob, HandOver, SameNodes}, Change(text)) {
+		return errors.New("give drain, shrink, keeper-job, hand-over or same-nodes")
 	}
 	*c = Change(text)
 	return nil
@@ -44,10 +47,12 @@ func (c Config) skipsStore() bool {
 // `kedge run` allows half as much again for the last drain, and for its margin.
 func (c Config) stopAfter() float64 {
 	last := c.Allocation.Seconds() - c.Overhead.Seconds() - c.saveTime()
-	lead := 1.5 * (c.durableAfter() + min(waits.MaxMargin, c.Allocation/10).Seconds())
+	lead := 1.5 * (c.durableAfter() + c.margin())
 	switch c.Change {
 	case SameNodes:
 		return last
+	case KeeperJob:
+		return last - min(lead, c.keepersLead())
 	case HandOver: // a chain asks for its successor a tenth of the allocation before it would have to drain
 		return last - lead - c.Allocation.Seconds()/10
 	default:
@@ -60,12 +65,18 @@ func (c Config) resumeTime(read float64) float64 {
 	return max(c.Relaunch.Seconds()+c.SetUp.Seconds(), read) + float64(c.State)/float64(c.MemoryRate)
 }
 
+// recoveryTime is resumeTime within an allocation, where the model gets back what it has had Kedge remember.
+func (c Config) recoveryTime(read float64) float64 {
+	c.SetUp -= c.Remembered
+	return c.resumeTime(read)
+}
+
 // allocate starts an allocation, whose nodes are all well.
 func (r *run) allocate(start float64) {
 	r.allocations++
 	r.began, r.restsUntil, r.drainDebt = start, 0, 0
 	if r.stopAt, r.spares = never, nil; r.Allocation > 0 {
-		r.stopAt = start + r.stopAfter()
+		r.stopAt = start + r.stopsAfter
 	}
 }
 
@@ -83,6 +94,8 @@ func (r *run) changeAllocation() {
 	r.save()
 	r.stand(r.saveTime(), &r.allocation)
 	switch {
+	case r.hasKeepers():
+		r.goByKeepers(r.cat.Find(r.cat.LastId))
 	case !r.skipsStore():
 		r.goThroughStore(r.cat.Find(r.cat.LastId))
 	case r.Change == SameNodes:
@@ -101,11 +114,15 @@ func (r *run) goThroughStore(last *pb.Checkpoint) {
 		r.stand(r.durableAfter(), &r.allocation)
 		r.finishDrain()
 	}
+	r.forgetCopies()
+	r.requeue(r.drainTime())
+}
+
+func (r *run) forgetCopies() {
 	for _, k := range r.known {
 		k.freed, k.staged = true, false
 	}
 	r.tend()
-	r.requeue(r.drainTime())
 }
 
 // requeue waits in the queue, where the job holds no nodes and no time is simulated, and resumes after a read.

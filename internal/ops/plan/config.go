@@ -24,6 +24,8 @@ type Config struct {
 	Interval        time.Duration
 	Allocation      time.Duration // 0: the run fits in one
 	Change          Change
+	Keepers         int           // with Shrink or KeeperJob; 0: the best number
+	KeeperRoom      int64         // of one; 0: enough
 	Queue           time.Duration // before each allocation
 	Overhead        time.Duration // of each allocation, in which its agents start and end
 	Spares          int           // or BestSpares
@@ -35,6 +37,7 @@ type Config struct {
 	Cores           int           // of a node, if there is no Node
 	Notice          time.Duration // from a fault until the next launch
 	Relaunch, SetUp time.Duration // from a launch until the ranks run; and from then until they restore
+	Remembered      time.Duration // the part of SetUp that a relaunch after a fault is spared
 	NodeWait        time.Duration // for a node to return, when no spare is left
 	RestoreWait     time.Duration // for dead nodes to return, before a restore takes an older checkpoint
 
@@ -87,6 +90,12 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--keep-durable counts steps, so give the time that one takes with --step")
 	case c.Change == SameNodes && c.Diskless:
 		return errcode.New(errcode.Invalid, "--change same-nodes needs the nodes' disks, so leave out --diskless")
+	case c.Remembered < 0 || c.Remembered > c.SetUp:
+		return errcode.New(errcode.Invalid, "--remembered is a part of --set-up, so it must be from 0 to %v", c.SetUp)
+	case c.Keepers != 0 && (c.Change != Shrink && c.Change != KeeperJob || c.Keepers < c.Copies || c.Keepers > c.Nodes):
+		return errcode.New(errcode.Invalid, "--keepers needs --change shrink or keeper-job, and must be from --copies to --nodes")
+	case c.hasKeepers() && c.KeeperRoom != 0 && c.keeperRoom() > c.KeeperRoom:
+		return errcode.New(errcode.Invalid, "each of %d keepers would need %v, which is more than --keeper-room", c.keepers(), units.Size(c.keeperRoom()))
 	case c.Memory != 0 && !c.Diskless:
 		return errcode.New(errcode.Invalid, "--memory changes the plan only with --diskless")
 	case c.mode() == sizing.Never:

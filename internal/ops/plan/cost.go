@@ -107,7 +107,6 @@ func (c Config) drainPeriod() float64 {
 	if c.mode() != sizing.EveryCall {
 		return 0
 	}
-	duration := func(seconds float64) time.Duration { return time.Duration(min(seconds, 1e9) * float64(time.Second)) }
 	return retention.Rule{Terms: c.KeepTerms}.Within(timing.DrainPeriod(duration(c.drainCost()), duration(c.drainTime()), c.DurableWithin)).Seconds()
 }
 

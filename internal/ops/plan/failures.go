@@ -79,7 +79,7 @@ func (r *run) fail(first, count int) {
 	if len(passed) > 0 {
 		wait += r.RestoreWait.Seconds()
 	}
-	r.block(wait+r.resumeTime(r.storeTime(r.absent(from))), &r.resume)
+	r.block(wait+r.recoveryTime(r.storeTime(r.absent(from))), &r.resume)
 	r.repairedAt = r.blocked + 2*float64(r.Keep)*r.fetchTime()
 }
 

@@ -24,7 +24,7 @@ func simulated(t *testing.T, c Config) *Report {
 	r, err := average(t.Context(), c, newLayout(c))
 	require.NoError(t, err)
 	l := r.Lost
-	require.InDelta(t, l.Total, l.Core+l.Pauses+l.Slowdown+l.Redone+l.Resuming+l.Allocations+l.Spares+l.Overlap, 1e-6, "the causes add up")
+	require.InDelta(t, l.Total, l.Core+l.Pauses+l.Slowdown+l.Redone+l.Resuming+l.Allocations+l.Spares+l.Overlap+l.Keepers, 1e-6, "the causes add up")
 	return r
 }
 

@@ -23,6 +23,7 @@ type Lost struct {
 	Allocations float64 `json:"allocation_changes"`
 	Spares      float64 `json:"spares"`
 	Overlap     float64 `json:"overlap"`
+	Keepers     float64 `json:"keepers"`
 	// Wall is no part of Total. It is in percent of the wall time, with the queue.
 	Wall float64 `json:"wall_time"`
 }
@@ -48,6 +49,10 @@ type Report struct {
 	// OverlapNodeHours are spent while the job has two allocations at once, and OverlapPercent compares them with the rest.
 	OverlapNodeHours float64 `json:"overlap_node_hours"`
 	OverlapPercent   float64 `json:"overlap_percent"`
+
+	// KeeperNodeHours are those of a small job, or of an allocation once it has shrunk.
+	KeeperNodeHours float64 `json:"keeper_node_hours"`
+	Ways            []Way   `json:"ways,omitempty"`
 
 	// These two are left out if the slowdown was given.
 	AgentCore AgentCore `json:"agent_core,omitempty"`
@@ -97,6 +102,9 @@ func Make(ctx context.Context, c Config) (*Report, error) {
 		return nil, err
 	}
 	if report.Spreadings, err = spreadings(ctx, c, report); err != nil {
+		return nil, err
+	}
+	if report.Ways, err = ways(ctx, c, report); err != nil {
 		return nil, err
 	}
 	if c.Node != nil {
@@ -160,8 +168,9 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 	}
 	length := sum(func(t tally) float64 { return t.real })
 	overlap := sum(func(t tally) float64 { return t.overlap })
-	held := (length + overlap) * float64(c.Nodes+c.Spares)
-	wall := length + c.Queue.Seconds()*sum(func(t tally) float64 { return t.queued })
+	keepers := sum(func(t tally) float64 { return t.keeperSeconds })
+	held := (length+overlap)*float64(c.Nodes+c.Spares) + keepers
+	wall := length + sum(func(t tally) float64 { return t.unheld }) + c.Queue.Seconds()*sum(func(t tally) float64 { return t.queued })
 	onWorkingNodes := func(seconds float64) float64 { return 100 * seconds * float64(c.Nodes) / held }
 	share := func(field func(tally) float64) float64 { return onWorkingNodes(sum(field)) }
 	work := onWorkingNodes(c.Work.Seconds())
@@ -170,13 +179,14 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 	r := &Report{
 		Lost: Lost{
 			Total: 100 - (1-c.coreShare())*work, Core: c.coreShare() * work, Wall: 100 * (1 - c.Work.Seconds()/wall),
-			Spares: 100 * length * float64(c.Spares) / held, Overlap: 100 * overlap / (length + overlap),
+			Spares: 100 * length * float64(c.Spares) / held, Overlap: 100 * overlap * float64(c.Nodes+c.Spares) / held, Keepers: 100 * keepers / held,
 			Pauses: paused, Slowdown: cost - paused,
 			Redone: share(func(t tally) float64 { return t.redone }), Resuming: share(func(t tally) float64 { return t.resume }),
 			Allocations: share(func(t tally) float64 { return t.allocation }),
 		},
 		Cost: c.cost(), RelaunchS: c.Relaunch.Seconds(), SetUpS: c.SetUp.Seconds(),
-		Spares: c.Spares, NodeHours: held / time.Hour.Seconds(), WallS: wall, Outages: sum(func(t tally) float64 { return t.outages }),
+		KeeperNodeHours: keepers / time.Hour.Seconds(),
+		Spares:          c.Spares, NodeHours: held / time.Hour.Seconds(), WallS: wall, Outages: sum(func(t tally) float64 { return t.outages }),
 		Allocations: sum(func(t tally) float64 { return t.allocations }), Starved: sum(func(t tally) float64 { return t.starved }),
 		Saved: sum(func(t tally) float64 { return t.saved }), Skipped: sum(func(t tally) float64 { return t.skipped }),
 		Durable: sum(func(t tally) float64 { return t.durable }), Failures: sum(func(t tally) float64 { return t.failures }),

@@ -67,6 +67,8 @@ type tally struct {
 	allocations, queued, starved, outages        float64 // queued counts the allocations that the job waited for
 	drains                                       float64 // the part of pause that they took
 	lagArea, lagMax, overlap                     float64
+	keeperSeconds                                float64 // of all keepers, while the job's other nodes are not held or beside them
+	unheld                                       float64 // in which only keepers are held, and the next allocation could not start
 	localMax, storeMax                           int
 }
 
@@ -81,6 +83,8 @@ type run struct {
 	known  map[uint64]*checkpoint
 
 	eachCosts         float64 // of the checkpoints, without the drain
+	stopsAfter        float64 // as stopAfter
+	gathering         float64 // as gatherTime
 	drainShare        float64 // of the job's time, that a drain takes while it lasts
 	drainDebt         float64 // which the calls pay off
 	began, restsUntil float64 // the allocation; the drain
@@ -102,6 +106,9 @@ func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, erro
 		Config: c, layout: l, random: rand.New(rand.NewPCG(c.Seed, seed)), known: map[uint64]*checkpoint{},
 		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{},
 		eachCosts: c.cost().total() - c.cost().Drain, drainShare: c.drainCost() / c.drainTime(),
+	}
+	if r.stopsAfter = c.stopAfter(); c.hasKeepers() {
+		r.Keepers, r.gathering = c.keepers(), c.gatherTime()
 	}
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Activate{}})
 	r.limits = catalog.Limits{Saved: c.Keep, Durable: retention.Rule{Last: c.KeepDurable, Terms: c.KeepTerms}}

@@ -48,6 +48,9 @@ func (c Config) shareComputing() float64 {
 	if c.skipsStore() {
 		planned, arriving = c.resumeTime(c.fetchTime()), c.resumeTime(c.fetchTime())
 	}
+	if c.hasKeepers() {
+		planned += c.ending().NodeSeconds(c.keepers())/float64(c.Nodes) - c.durableAfter()
+	}
 	if c.Allocation > 0 {
 		limit = c.stopAfter() - arriving
 	}

@@ -27,6 +27,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 	say("Best interval", "%v", seconds(r.BestIntervalS))
 	say("Spares", "take %d; with %d, they run out in %.1f of the %.0f allocations", r.BestSpares, r.Spares, r.Starved, r.Allocations)
+	if len(r.Ways) > 1 {
+		say("With --change", "%s", describeWays(r.Ways))
+	}
 	k := r.Cost
 	slower := fmt.Sprintf("%v compressing, %v copying, %v for the disk, %v for the drain, %v for idle agents",
 		seconds(k.Pack), seconds(k.Copy), seconds(k.Disk), seconds(k.Drain), seconds(k.Idle))
@@ -77,6 +80,9 @@ func (r *Report) writeLosses(text *strings.Builder) {
 	row("  changing allocation", a.Allocations, b.Allocations)
 	if r.OverlapNodeHours > 0 {
 		row("  overlap", a.Overlap, b.Overlap)
+	}
+	if r.KeeperNodeHours > 0 {
+		row("  keepers", a.Keepers, b.Keepers)
 	}
 	row("Wall time lost", a.Wall, b.Wall)
 	text.WriteString("\n")
