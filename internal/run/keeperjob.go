@@ -70,7 +70,7 @@ func findJobToKeep(ctx context.Context, r *runner) (*Result, error) {
 }
 
 // followKeepers makes a take-over of a plain start, if keepers have the job.
-func (s *site) followKeepers(status *pb.Status) {
+func followKeepers(s *site, status *pb.Status) {
 	if facts.WithKeepers(status) && !s.isErrand() && s.member == nil {
 		s.TakeOver, s.keepers = true, status.Allocation
 	}

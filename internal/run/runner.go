@@ -92,7 +92,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	if r.site, err = openSite(ctx, &r.Config, r.emit); err != nil {
 		return Result{}, err
 	}
-	r.site.sayUnused()
+	sayUnused(r.site)
 	r.predecessor = cmp.Or(r.site.keepers, r.predecessor)
 	orderly := false
 	defer func() {

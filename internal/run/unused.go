@@ -37,7 +37,7 @@ func checkTyped(c *Config) error {
 }
 
 // sayUnused names the flags that do no harm where they have no effect, as when a model's command line is used for an errand.
-func (s *site) sayUnused() {
+func sayUnused(s *site) {
 	say := func(unused []string, why string) {
 		if len(unused) > 0 {
 			s.emit(Event{Kind: "flags", Text: fmt.Sprintf("going on without %s, since %s", listFlags(unused), why)})
