@@ -1,14 +1,19 @@
 package tasks
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 )
 
 // A drain of one bundle is hedged when another holder would finish it hedgeGain times sooner.
 const hedgeGain = 2
+
+// firstWrite is about how much of a bundle goes to the store in one write. A stream that has shown nothing may have done nearly that.
+const firstWrite = 2 * bundle.ChunkBytes
 
 // Streams remembers the latest drains of single bundles, to tell what a hedge would gain.
 type Streams struct {
@@ -40,7 +45,8 @@ func (s *Streams) Lagging(t *Task, tasks []*Task, now time.Time, unheard time.Du
 		return false
 	}
 	age, size := now.Sub(t.started), float64(t.Bundle().Bytes)
-	left := (size - float64(t.done)) / t.rateOf(max(t.done, 1), now)
+	done := cmp.Or(t.done, min(t.Bundle().Bytes+1, firstWrite))
+	left := (size - float64(done)) / t.rateOf(done, now)
 	beatenAt := func(rate float64) bool {
 		fresh := size / rate
 		return (age-unheard).Seconds() >= fresh/4 && (left > hedgeGain*fresh || age.Seconds() > hedgeGain*hedgeGain*fresh+1)

@@ -60,3 +60,18 @@ func TestAStreamOnACrowdedGatewayIsNotBlamed(t *testing.T) {
 	require.False(t, HeldBackByGateway(slow, []*Task{slow, stream(1, 900), stream(2, 900)}, now))
 	require.False(t, HeldBackByGateway(slow, []*Task{slow, stream(2, 900)}, now))
 }
+
+// Bundles of 1 MB took 3 s. One of 3 MB goes to the store in a single write, so it shows nothing until it ends.
+func TestABundleOfOneWriteIsNotHedgedForShowingNothing(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	stream := func(bytes int64, age time.Duration) *Task {
+		k := &pb.Checkpoint{Record: &pb.Record{Bundles: []*pb.Bundle{{Bytes: bytes}}}}
+		return &Task{Kind: pb.Task_DRAIN, Checkpoint: k, started: now.Add(-age)}
+	}
+	var s Streams
+	s.Finished(stream(1e6, 3*time.Second), now)
+	lags := func(t *Task) bool { return s.Lagging(t, []*Task{t}, now, 2*time.Second) }
+	require.False(t, lags(stream(3e6, 8*time.Second)))
+	require.True(t, lags(stream(3e6, 40*time.Second)), "it hangs")
+	require.True(t, lags(stream(100e6, 80*time.Second)), "a large one would have shown something")
+}
