@@ -45,6 +45,8 @@ plant unguarded-chunk rival-runs 3 client/c/snapshot/guard.c 's/{span.address, s
 plant unverified-read damage 3 "internal/format/bundle/sealed.go internal/format/bundle/pack.go" 's/if p.sealedAs(chunk) || /if true || /; s/if sum.Sum128().Bytes() != chunk.hash/if false/'
 plant no-floor damage-all 4 internal/control/catalog/policy.go 's/ && k.Record.Id >= floor//'
 plant unbounded-stall freeze-agent 6 client/c/calls/checkpoint.c 's/required ? k->required_timeout : k->max_stall/k->required_timeout/'
+plant pull-from-the-start lent-cores 3 internal/node/snapshot/pull.go 's/uintptr(s.Address)+uintptr(from-int64(s.Offset))/uintptr(s.Address)/'
+plant core-kept lent-cores 6 "internal/node/save/loans.go client/c/snapshot/lend.c" 's/^\t\t\tgiveBack()/\t\t\t_ = giveBack/; s/loan_left = patience - patience . 10/loan_left = 3 * patience/'
 plant foreign-file-swept tour 8 internal/format/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}(-\\d+)?\\.bundle/\\.bundle/'
 # The same refusal breaks promise 2 if the drain happened to end before the rack died.
 plant hasty-refusal kill-rack "[12]" internal/control/coordinator/restores/restores.go 's/chosen, passed := rs.cat.Choose(whole)/&; if rs.fleet.AnyAbsent() \&\& len(rs.rounds) > 0 { rs.fail(choice, rs.NothingToRestore(passed)); return }/'

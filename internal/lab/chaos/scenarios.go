@@ -143,6 +143,9 @@ func scenarios() []scenario {
 			layout: []int{1, 1, 1}, ranks: 3, bytes: 20 << 20, pace: time.Second, longOutage: 3 * time.Second},
 		scenario{name: "plain-wire", script: tour(many...), flags: []string{"--wire", "plain"}},
 		scenario{name: "full-nodes", script: onFullNodes(many...), fullNodes: true, defaultCaps: true, layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, bytes: 2 << 20, pace: 500 * time.Millisecond, longOutage: 3 * time.Second},
+		// A rank has copied a small shard before the agent can begin to read it.
+		scenario{name: "lent-cores", script: onFullNodes("kill-rank", "freeze-agent", "kill-rank"), fullNodes: true, defaultCaps: true, smooth: true, even: true, imageBytes: 1 << 30,
+			layout: []int{1, 1}, ranks: 2 * coresPerNode, bytes: 24 << 20, pace: 600 * time.Millisecond, longOutage: 3 * time.Second},
 		scenario{name: "free-core", script: onFullNodes(many[:6]...), fullNodes: true, freeCores: 1, defaultCaps: true,
 			layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, bytes: 2 << 20, pace: 500 * time.Millisecond, longOutage: 3 * time.Second},
 		scenario{name: "full-nodes-large", script: onFullNodes(many[:6]...), fullNodes: true, defaultCaps: true, imageBytes: 2 << 30,
