@@ -32,7 +32,7 @@ Then it is restored, and every byte is checked.
 
 Systems take turns. Each is KIND[+VARIATION...][:PREFIX], and the default is: floor kedge
 
-  kedge   this build, or that in PREFIX   +undrained +long-slices +plain +cow +deferred
+  kedge   this build, or that in PREFIX   +undrained +long-slices +plain +cow +deferred +by-value
   floor   one copy, plain TCP and direct I/O             +undrained +long-slices +planted
   files   each rank writes a file in the store while the job waits
   scr, veloc, fti   that library, with Open MPI          +small-pages; scr +xor +undrained

@@ -48,8 +48,8 @@ func figuresOf(t *testing.T, cmd *exec.Cmd) map[string]float64 {
 func TestTheMemoryBoundJobRestoresAfterALostNode(t *testing.T) {
 	sample := filepath.Join(t.TempDir(), "sample")
 	require.NoError(t, os.WriteFile(sample, []byte("any bytes will do, by 8."), 0o600))
-	got := figuresOf(t, job(t, "kedge+deferred files --nodes 2 --memory-bound --lose-node --drain 10MB/s --data "+sample))
-	for _, system := range []string{"kedge+deferred", "files"} {
+	got := figuresOf(t, job(t, "kedge+deferred kedge+by-value files --nodes 2 --memory-bound --lose-node --drain 10MB/s --data "+sample))
+	for _, system := range []string{"kedge+deferred", "kedge+by-value", "files"} {
 		require.Positive(t, got[system+"/measured/"+figureRecovery])
 		require.Contains(t, got, system+"/1ms wall time/"+figureLost)
 	}

@@ -29,7 +29,7 @@ type kind struct {
 }
 
 var kinds = map[string]kind{
-	"kedge": {library: ":libkedge.a", variations: []string{"undrained", "long-slices", "plain", "cow", "deferred"}},
+	"kedge": {library: ":libkedge.a", variations: []string{"undrained", "long-slices", "plain", "cow", "deferred", "by-value"}},
 	"floor": {variations: []string{"undrained", "long-slices", "planted"}},
 	"files": {},
 	"scr":   {library: "scr", mpi: true, variations: []string{"undrained", "small-pages", "xor"}},
@@ -109,6 +109,9 @@ func (b *bench) compile(ctx context.Context) error {
 		if s.mpi {
 			args = append(args, "-DWITH_MPI", "-rdynamic", "throttle.c")
 			args[0] = "mpicc"
+		}
+		if s.has("by-value") {
+			args = append(args, "-DBY_VALUE")
 		}
 		if s.library != "" {
 			args = append(args, "-isystem", s.prefix+"/include", "-l"+s.library)
