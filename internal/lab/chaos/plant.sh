@@ -86,5 +86,6 @@ plant lacking-rank-outvoted set-up "one set-up on all ranks" internal/control/co
 plant good-node-blamed bad-node "no blame for the program" internal/launch/blame/judge.go 's/if d.State, v.Nodes = state, append/if d.State, v.Nodes = min(state, pb.Blame_BLAMED), append/'
 plant sick-rack-kept grey-loss-5 "the job stayed" internal/launch/supervisor/sick.go 's/if len(groups) == 0 {/if true {/'
 plant sick-rack-replaced-one-by-one grey-loss-5-large-rack "relaunches for the sickness" internal/launch/supervisor/sick.go 's/append(names, group...)/append(names, group[:min(1, len(group))]...)/'
+plant keepers-release-at-once keeper-job 16 internal/control/coordinator/handover/donors.go 's/if h.atStake(k) && h.unsettled/if !h.fleet.Keepers.Only() \&\& h.atStake(k) \&\& h.unsettled/'
 plant cache-unread third-wiped "a restore that reads only" internal/node/restore/cache.go 's/if len(o.Refs) == 0 || /if true || /'
 exit $missed
