@@ -113,6 +113,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.BoolVar(&o.AsKeepers, "as-keepers", false, "run no command: take the job's last checkpoint at its stop, or now with --take-over, and drain it")
 	f.StringVar(&o.nextAt, "next-at", "", "with --as-keepers: when the job's next allocation is expected, as for --deadline (default: ask Slurm)")
 	f.BoolVar(&o.SameNodes, "same-nodes", false, "the next allocation gets these nodes with their disks, so a stop leaves the last checkpoint there")
+	f.Var(&o.Shrink, "shrink", "leave the last drain to a few keeper nodes, and give the others back; auto does so if that pays, and the Slurm job ends with kedge run")
 	f.BoolVar(&o.Clean, "clean", false, "once the job has finished, free the nodes' disks as kedge clean does")
 	f.IntVar(&o.MaxFailures, "max-failures", run.DefaultMaxFailures, "give up after this many crashes in a row with no new checkpoint")
 	f.IntSliceVar(&o.NoRetry, "no-retry", nil, "exit statuses of the job that are final, such as 3,42")

@@ -190,6 +190,7 @@ func (r *runner) watchDrain(ctx context.Context) error {
 		if r.agentsEnded(status) {
 			return errAgentsEnded
 		}
+		r.shrinker.consider(status)
 		r.site.agents.revive(status, time.Now())
 		d := status.GetDrain()
 		if problem := status.GetStoreError() + status.GetWaiting(); problem != "" {

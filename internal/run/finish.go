@@ -69,6 +69,8 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 // finish drains the job, and then completes its result with what the nodes and the store show.
 func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Result) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
+	r.shrinker = r.newShrinker(ctx, result)
+	defer r.shrinker.wait()
 	defer cancel()
 	r.starved = result.Starved
 	if r.Requeue && result.Outcome == Stopped && !result.Requeue && !result.Halted && len(r.signalsSoFar()) > 0 {

@@ -72,6 +72,7 @@ type Config struct {
 	Deadline    time.Time     // by when the last checkpoint must be durable
 	Requeue     bool          // requeue the Slurm job if it stops for want of time or nodes
 	Clean       bool          // once the job has finished, free the nodes' disks
+	Shrink      Shrink        // for the last drain
 	Typed       []string      // the flags on the command line, which are meant for an errand too
 
 	SameNodes  bool          // the next allocation has these nodes and their disks, so a stop need not drain
@@ -230,7 +231,7 @@ func (c *Config) complete() (err error) {
 	case c.Requeue && !c.inSlurm():
 		return errcode.New(errcode.Invalid, "--requeue works only in a Slurm batch job")
 	}
-	if err := cmp.Or(c.checkChange(), checkKeepers(c), checkSizes(c), c.Watch.Check(), process.FindProgram(c.Command[0])); err != nil {
+	if err := cmp.Or(c.checkChange(), checkKeepers(c), c.checkShrink(), checkSizes(c), c.Watch.Check(), process.FindProgram(c.Command[0])); err != nil {
 		return err
 	}
 	if !c.watching() {

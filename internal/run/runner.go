@@ -50,6 +50,8 @@ type runner struct {
 
 	holding sync.Once // says that the agents stay for their copies
 
+	shrinker *shrinker // set during the last drain
+
 	abort  context.CancelCauseFunc // ends the job with no drain
 	tenure tenure
 

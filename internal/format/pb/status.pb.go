@@ -70,7 +70,7 @@ func (x NodeStatus_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_Verdict.Descriptor instead.
 func (NodeStatus_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{8, 0}
+	return file_status_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Status struct {
@@ -134,6 +134,7 @@ type Status struct {
 	RelaunchUnixMs  int64                  `protobuf:"varint,301,opt,name=relaunch_unix_ms,json=relaunchUnixMs,proto3" json:"relaunch_unix_ms,omitempty"`      // when a leader of this epoch last took a RELAUNCH
 	StartBarred     string                 `protobuf:"bytes,202,opt,name=start_barred,json=startBarred,proto3" json:"start_barred,omitempty"`                  // why the next agents would refuse to start; added by the command that asked
 	Keepers         *KeepersStatus         `protobuf:"bytes,500,opt,name=keepers,proto3" json:"keepers,omitempty"`                                             // set while the job is on keepers, or on its way to them
+	ShrinkPrice     *ShrinkPrice           `protobuf:"bytes,501,opt,name=shrink_price,json=shrinkPrice,proto3" json:"shrink_price,omitempty"`                  // set while a SHRINK could begin
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -581,6 +582,90 @@ func (x *Status) GetKeepers() *KeepersStatus {
 	return nil
 }
 
+func (x *Status) GetShrinkPrice() *ShrinkPrice {
+	if x != nil {
+		return x.ShrinkPrice
+	}
+	return nil
+}
+
+// ShrinkPrice is the way to end the allocation that costs the fewest node-hours.
+type ShrinkPrice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keepers       uint32                 `protobuf:"varint,1,opt,name=keepers,proto3" json:"keepers,omitempty"`
+	Nodes         uint32                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	GainMs        int64                  `protobuf:"varint,3,opt,name=gain_ms,json=gainMs,proto3" json:"gain_ms,omitempty"` // as a time of all the nodes
+	GatherMs      int64                  `protobuf:"varint,4,opt,name=gather_ms,json=gatherMs,proto3" json:"gather_ms,omitempty"`
+	DrainMs       int64                  `protobuf:"varint,5,opt,name=drain_ms,json=drainMs,proto3" json:"drain_ms,omitempty"` // that is left
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShrinkPrice) Reset() {
+	*x = ShrinkPrice{}
+	mi := &file_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShrinkPrice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShrinkPrice) ProtoMessage() {}
+
+func (x *ShrinkPrice) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShrinkPrice.ProtoReflect.Descriptor instead.
+func (*ShrinkPrice) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ShrinkPrice) GetKeepers() uint32 {
+	if x != nil {
+		return x.Keepers
+	}
+	return 0
+}
+
+func (x *ShrinkPrice) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *ShrinkPrice) GetGainMs() int64 {
+	if x != nil {
+		return x.GainMs
+	}
+	return 0
+}
+
+func (x *ShrinkPrice) GetGatherMs() int64 {
+	if x != nil {
+		return x.GatherMs
+	}
+	return 0
+}
+
+func (x *ShrinkPrice) GetDrainMs() int64 {
+	if x != nil {
+		return x.DrainMs
+	}
+	return 0
+}
+
 // KeepersStatus is how far keepers have gathered what the store lacks.
 type KeepersStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -589,13 +674,14 @@ type KeepersStatus struct {
 	BytesDone     int64                  `protobuf:"varint,3,opt,name=bytes_done,json=bytesDone,proto3" json:"bytes_done,omitempty"`
 	NoRoom        bool                   `protobuf:"varint,4,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"` // they are too few or too small for some of it
 	Released      bool                   `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"`           // the allocation has shrunk, and the store log lists no other node
+	Waiting       string                 `protobuf:"bytes,6,opt,name=waiting,proto3" json:"waiting,omitempty"`              // why it has not shrunk yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeepersStatus) Reset() {
 	*x = KeepersStatus{}
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +693,7 @@ func (x *KeepersStatus) String() string {
 func (*KeepersStatus) ProtoMessage() {}
 
 func (x *KeepersStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +706,7 @@ func (x *KeepersStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepersStatus.ProtoReflect.Descriptor instead.
 func (*KeepersStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{1}
+	return file_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *KeepersStatus) GetNodes() []string {
@@ -658,6 +744,13 @@ func (x *KeepersStatus) GetReleased() bool {
 	return false
 }
 
+func (x *KeepersStatus) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
 // Successor is an allocation whose agents wait to take the job over.
 type Successor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -675,7 +768,7 @@ type Successor struct {
 
 func (x *Successor) Reset() {
 	*x = Successor{}
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +780,7 @@ func (x *Successor) String() string {
 func (*Successor) ProtoMessage() {}
 
 func (x *Successor) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +793,7 @@ func (x *Successor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Successor.ProtoReflect.Descriptor instead.
 func (*Successor) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{2}
+	return file_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Successor) GetAllocation() string {
@@ -775,7 +868,7 @@ type HandoverStatus struct {
 
 func (x *HandoverStatus) Reset() {
 	*x = HandoverStatus{}
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +880,7 @@ func (x *HandoverStatus) String() string {
 func (*HandoverStatus) ProtoMessage() {}
 
 func (x *HandoverStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +893,7 @@ func (x *HandoverStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverStatus.ProtoReflect.Descriptor instead.
 func (*HandoverStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{3}
+	return file_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HandoverStatus) GetDonors() []string {
@@ -876,7 +969,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +981,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +994,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{4}
+	return file_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Notice) GetState() string {
@@ -1020,7 +1113,7 @@ type Rhythm struct {
 
 func (x *Rhythm) Reset() {
 	*x = Rhythm{}
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1125,7 @@ func (x *Rhythm) String() string {
 func (*Rhythm) ProtoMessage() {}
 
 func (x *Rhythm) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1138,7 @@ func (x *Rhythm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rhythm.ProtoReflect.Descriptor instead.
 func (*Rhythm) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{5}
+	return file_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Rhythm) GetCommand() uint64 {
@@ -1074,7 +1167,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1179,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[6]
+	mi := &file_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1192,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{6}
+	return file_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Left) GetId() uint64 {
@@ -1137,7 +1230,7 @@ type Survival struct {
 
 func (x *Survival) Reset() {
 	*x = Survival{}
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1242,7 @@ func (x *Survival) String() string {
 func (*Survival) ProtoMessage() {}
 
 func (x *Survival) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[7]
+	mi := &file_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1255,7 @@ func (x *Survival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survival.ProtoReflect.Descriptor instead.
 func (*Survival) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{7}
+	return file_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Survival) GetId() uint64 {
@@ -1233,7 +1326,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1338,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[8]
+	mi := &file_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1351,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{8}
+	return file_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeStatus) GetHello() *Hello {
@@ -1462,7 +1555,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1567,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[9]
+	mi := &file_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1580,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{9}
+	return file_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunStatus) GetId() string {
@@ -1630,7 +1723,7 @@ type Newer struct {
 
 func (x *Newer) Reset() {
 	*x = Newer{}
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1735,7 @@ func (x *Newer) String() string {
 func (*Newer) ProtoMessage() {}
 
 func (x *Newer) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[10]
+	mi := &file_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1748,7 @@ func (x *Newer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Newer.ProtoReflect.Descriptor instead.
 func (*Newer) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{10}
+	return file_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Newer) GetId() uint64 {
@@ -1711,7 +1804,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1816,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1829,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{11}
+	return file_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainStatus) GetId() uint64 {
@@ -1826,7 +1919,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1931,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1944,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{12}
+	return file_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Totals) GetSinceUnixMs() int64 {
@@ -1935,7 +2028,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[13]
+	mi := &file_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2040,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[13]
+	mi := &file_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2053,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{13}
+	return file_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Event) GetSerial() uint64 {
@@ -2073,7 +2166,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xa2\x11\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xda\x11\n" +
 	"\x06Status\x12\x1f\n" +
 	"\n" +
 	"regrouping\x18\xec\x04 \x01(\bR\n" +
@@ -2154,16 +2247,24 @@ const file_status_proto_rawDesc = "" +
 	"\vundescribed\x18\xaf\x02 \x01(\tR\vundescribed\x12)\n" +
 	"\x10relaunch_unix_ms\x18\xad\x02 \x01(\x03R\x0erelaunchUnixMs\x12\"\n" +
 	"\fstart_barred\x18\xca\x01 \x01(\tR\vstartBarred\x12/\n" +
-	"\akeepers\x18\xf4\x03 \x01(\v2\x14.kedge.KeepersStatusR\akeepersB\x0e\n" +
+	"\akeepers\x18\xf4\x03 \x01(\v2\x14.kedge.KeepersStatusR\akeepers\x126\n" +
+	"\fshrink_price\x18\xf5\x03 \x01(\v2\x12.kedge.ShrinkPriceR\vshrinkPriceB\x0e\n" +
 	"\f_memory_modeB\x13\n" +
-	"\x11_store_free_bytesJ\x04\bP\x10Q\"\x8f\x01\n" +
+	"\x11_store_free_bytesJ\x04\bP\x10Q\"\x8e\x01\n" +
+	"\vShrinkPrice\x12\x18\n" +
+	"\akeepers\x18\x01 \x01(\rR\akeepers\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x17\n" +
+	"\again_ms\x18\x03 \x01(\x03R\x06gainMs\x12\x1b\n" +
+	"\tgather_ms\x18\x04 \x01(\x03R\bgatherMs\x12\x19\n" +
+	"\bdrain_ms\x18\x05 \x01(\x03R\adrainMs\"\xa9\x01\n" +
 	"\rKeepersStatus\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1d\n" +
 	"\n" +
 	"bytes_done\x18\x03 \x01(\x03R\tbytesDone\x12\x17\n" +
 	"\ano_room\x18\x04 \x01(\bR\x06noRoom\x12\x1a\n" +
-	"\breleased\x18\x05 \x01(\bR\breleased\"\xf1\x01\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\x12\x18\n" +
+	"\awaiting\x18\x06 \x01(\tR\awaiting\"\xf1\x01\n" +
 	"\tSuccessor\x12\x1e\n" +
 	"\n" +
 	"allocation\x18\x01 \x01(\tR\n" +
@@ -2341,81 +2442,83 @@ func file_status_proto_rawDescGZIP() []byte {
 }
 
 var file_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_status_proto_goTypes = []any{
 	(NodeStatus_Verdict)(0), // 0: kedge.NodeStatus.Verdict
 	(*Status)(nil),          // 1: kedge.Status
-	(*KeepersStatus)(nil),   // 2: kedge.KeepersStatus
-	(*Successor)(nil),       // 3: kedge.Successor
-	(*HandoverStatus)(nil),  // 4: kedge.HandoverStatus
-	(*Notice)(nil),          // 5: kedge.Notice
-	(*Rhythm)(nil),          // 6: kedge.Rhythm
-	(*Left)(nil),            // 7: kedge.Left
-	(*Survival)(nil),        // 8: kedge.Survival
-	(*NodeStatus)(nil),      // 9: kedge.NodeStatus
-	(*RunStatus)(nil),       // 10: kedge.RunStatus
-	(*Newer)(nil),           // 11: kedge.Newer
-	(*DrainStatus)(nil),     // 12: kedge.DrainStatus
-	(*Totals)(nil),          // 13: kedge.Totals
-	(*Event)(nil),           // 14: kedge.Event
-	nil,                     // 15: kedge.Totals.SkipsEntry
-	(*CheckpointInfo)(nil),  // 16: kedge.CheckpointInfo
-	(*Settings)(nil),        // 17: kedge.Settings
-	(*MissedPin)(nil),       // 18: kedge.MissedPin
-	(*LastCall)(nil),        // 19: kedge.LastCall
-	(*Timesheet)(nil),       // 20: kedge.Timesheet
-	(*Blame)(nil),           // 21: kedge.Blame
-	(*Hello)(nil),           // 22: kedge.Hello
-	(*Outcome)(nil),         // 23: kedge.Outcome
-	(*Usage)(nil),           // 24: kedge.Usage
-	(*Span)(nil),            // 25: kedge.Span
-	(*ModeCount)(nil),       // 26: kedge.ModeCount
-	(*Misfit)(nil),          // 27: kedge.Misfit
-	(*Signals)(nil),         // 28: kedge.Signals
-	(*Endings)(nil),         // 29: kedge.Endings
-	(*Exam)(nil),            // 30: kedge.Exam
-	(*TierBytes)(nil),       // 31: kedge.TierBytes
+	(*ShrinkPrice)(nil),     // 2: kedge.ShrinkPrice
+	(*KeepersStatus)(nil),   // 3: kedge.KeepersStatus
+	(*Successor)(nil),       // 4: kedge.Successor
+	(*HandoverStatus)(nil),  // 5: kedge.HandoverStatus
+	(*Notice)(nil),          // 6: kedge.Notice
+	(*Rhythm)(nil),          // 7: kedge.Rhythm
+	(*Left)(nil),            // 8: kedge.Left
+	(*Survival)(nil),        // 9: kedge.Survival
+	(*NodeStatus)(nil),      // 10: kedge.NodeStatus
+	(*RunStatus)(nil),       // 11: kedge.RunStatus
+	(*Newer)(nil),           // 12: kedge.Newer
+	(*DrainStatus)(nil),     // 13: kedge.DrainStatus
+	(*Totals)(nil),          // 14: kedge.Totals
+	(*Event)(nil),           // 15: kedge.Event
+	nil,                     // 16: kedge.Totals.SkipsEntry
+	(*CheckpointInfo)(nil),  // 17: kedge.CheckpointInfo
+	(*Settings)(nil),        // 18: kedge.Settings
+	(*MissedPin)(nil),       // 19: kedge.MissedPin
+	(*LastCall)(nil),        // 20: kedge.LastCall
+	(*Timesheet)(nil),       // 21: kedge.Timesheet
+	(*Blame)(nil),           // 22: kedge.Blame
+	(*Hello)(nil),           // 23: kedge.Hello
+	(*Outcome)(nil),         // 24: kedge.Outcome
+	(*Usage)(nil),           // 25: kedge.Usage
+	(*Span)(nil),            // 26: kedge.Span
+	(*ModeCount)(nil),       // 27: kedge.ModeCount
+	(*Misfit)(nil),          // 28: kedge.Misfit
+	(*Signals)(nil),         // 29: kedge.Signals
+	(*Endings)(nil),         // 30: kedge.Endings
+	(*Exam)(nil),            // 31: kedge.Exam
+	(*TierBytes)(nil),       // 32: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
-	9,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
-	16, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
-	10, // 2: kedge.Status.run:type_name -> kedge.RunStatus
-	12, // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
-	13, // 4: kedge.Status.totals:type_name -> kedge.Totals
-	14, // 5: kedge.Status.events:type_name -> kedge.Event
-	17, // 6: kedge.Status.settings:type_name -> kedge.Settings
-	5,  // 7: kedge.Status.notice:type_name -> kedge.Notice
-	18, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
-	19, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
-	8,  // 10: kedge.Status.survival:type_name -> kedge.Survival
-	20, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
-	3,  // 12: kedge.Status.successors:type_name -> kedge.Successor
-	4,  // 13: kedge.Status.handover:type_name -> kedge.HandoverStatus
-	21, // 14: kedge.Status.blames:type_name -> kedge.Blame
-	2,  // 15: kedge.Status.keepers:type_name -> kedge.KeepersStatus
-	22, // 16: kedge.Successor.nodes:type_name -> kedge.Hello
-	7,  // 17: kedge.Notice.left:type_name -> kedge.Left
-	21, // 18: kedge.Notice.blames:type_name -> kedge.Blame
-	6,  // 19: kedge.Notice.rhythm:type_name -> kedge.Rhythm
-	23, // 20: kedge.Notice.reached:type_name -> kedge.Outcome
-	22, // 21: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	24, // 22: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	25, // 23: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	26, // 24: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	27, // 25: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	19, // 26: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	28, // 27: kedge.NodeStatus.signals:type_name -> kedge.Signals
-	0,  // 28: kedge.NodeStatus.verdict:type_name -> kedge.NodeStatus.Verdict
-	29, // 29: kedge.NodeStatus.endings:type_name -> kedge.Endings
-	30, // 30: kedge.NodeStatus.exam:type_name -> kedge.Exam
-	11, // 31: kedge.RunStatus.newer:type_name -> kedge.Newer
-	15, // 32: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	31, // 33: kedge.Event.tiers:type_name -> kedge.TierBytes
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	10, // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
+	17, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
+	11, // 2: kedge.Status.run:type_name -> kedge.RunStatus
+	13, // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
+	14, // 4: kedge.Status.totals:type_name -> kedge.Totals
+	15, // 5: kedge.Status.events:type_name -> kedge.Event
+	18, // 6: kedge.Status.settings:type_name -> kedge.Settings
+	6,  // 7: kedge.Status.notice:type_name -> kedge.Notice
+	19, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
+	20, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
+	9,  // 10: kedge.Status.survival:type_name -> kedge.Survival
+	21, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
+	4,  // 12: kedge.Status.successors:type_name -> kedge.Successor
+	5,  // 13: kedge.Status.handover:type_name -> kedge.HandoverStatus
+	22, // 14: kedge.Status.blames:type_name -> kedge.Blame
+	3,  // 15: kedge.Status.keepers:type_name -> kedge.KeepersStatus
+	2,  // 16: kedge.Status.shrink_price:type_name -> kedge.ShrinkPrice
+	23, // 17: kedge.Successor.nodes:type_name -> kedge.Hello
+	8,  // 18: kedge.Notice.left:type_name -> kedge.Left
+	22, // 19: kedge.Notice.blames:type_name -> kedge.Blame
+	7,  // 20: kedge.Notice.rhythm:type_name -> kedge.Rhythm
+	24, // 21: kedge.Notice.reached:type_name -> kedge.Outcome
+	23, // 22: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	25, // 23: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	26, // 24: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	27, // 25: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	28, // 26: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	20, // 27: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	29, // 28: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	0,  // 29: kedge.NodeStatus.verdict:type_name -> kedge.NodeStatus.Verdict
+	30, // 30: kedge.NodeStatus.endings:type_name -> kedge.Endings
+	31, // 31: kedge.NodeStatus.exam:type_name -> kedge.Exam
+	12, // 32: kedge.RunStatus.newer:type_name -> kedge.Newer
+	16, // 33: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	32, // 34: kedge.Event.tiers:type_name -> kedge.TierBytes
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -2436,7 +2539,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -274,7 +274,7 @@ func (e *ending) checkFetch(n *node, bundle uint64) {
 		return m == n || m.copies[bundle].bundle == nil || !m.up || !m.down.GetOrders().GetKeeper()
 	})
 	switch {
-	case len(others) >= int(w.settings.Copies):
+	case len(others) >= int(w.settings.Copies) && slices.ContainsFunc(others, func(m *node) bool { return m.row == "" || m.row != others[0].row }):
 		w.violate("%s has fetched a bundle that %d keepers have already", n.name, len(others))
 	case !slices.ContainsFunc(w.facts, func(f *fact) bool { return f.call == w.callOf[bundle] && (f.pinned || f.id >= e.awaited[0].id) }):
 		w.violate("%s has fetched a bundle of call %d, which the end does not wait for", n.name, w.callOf[bundle].seq)

@@ -18,7 +18,11 @@ import (
 var commandDefaults = regexp.MustCompile(`^(SQUEUE|SCANCEL|SCONTROL)_`)
 
 func command(ctx context.Context, name string, args ...string) (string, error) {
-	return commandIn(ctx, "", append(slices.DeleteFunc(os.Environ(), commandDefaults.MatchString), "SLURM_TIME_FORMAT=%s"), name, args...)
+	return commandIn(ctx, "", commandEnv(), name, args...)
+}
+
+func commandEnv() []string {
+	return append(slices.DeleteFunc(os.Environ(), commandDefaults.MatchString), "SLURM_TIME_FORMAT=%s")
 }
 
 func commandIn(ctx context.Context, dir string, env []string, name string, args ...string) (string, error) {

@@ -1,6 +1,6 @@
 /* slowfs BACKING MOUNTPOINT MILLISECONDS MB_PER_S: a shared directory whose operations each take so long, and whose bundles share one rate.
  * Look-ups are cached. The file "operations" beside BACKING gets a line for each one but reads, writes and stats.
- * While "holds" lies there too, the deletion of a bundle waits, and makes "held".
+ * While "holds" lies there too, the deletion of a bundle waits, and makes "held". While "fast" does, bundles take no time.
  *
  * Many nodes share this one mount, and the kernel locks a directory while it is synced or gains a name. So that those calls do not
  * queue, the opening of a directory takes the time of the call that follows, and a file's sync that of its latest name. */
@@ -24,11 +24,13 @@ static void operate(const char *name, const char *path, int delays) {
     dprintf(tally, "%s %s\n", name, path);
     usleep(delays * latency * 1e6);
 }
+static int is_fast(void) { return !faccessat(root, "../fast", F_OK, 0); }
 /* Small transfers skip the queue, so that a lease does not wait behind bundles. */
 static int carry(long bytes) {
     static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
     static double booked;
     if (bytes < 0) return -errno;
+    if (is_fast()) return bytes;
     struct timespec t;
     clock_gettime(CLOCK_MONOTONIC, &t);
     double now = t.tv_sec + t.tv_nsec / 1e9;
@@ -36,6 +38,7 @@ static int carry(long bytes) {
     booked = (booked > now ? booked : now) + bytes / rate;
     double queued = bytes > 65536 ? booked - now : 0;
     pthread_mutex_unlock(&lock);
+    for (; queued > 1; queued = is_fast() ? 0 : queued - 1) sleep(1);
     usleep((queued + latency) * 1e6);
     return bytes;
 }

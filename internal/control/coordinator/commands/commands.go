@@ -161,7 +161,7 @@ func (d *Desk) fullStatus(brief bool) *pb.Status {
 	}
 	s.UnsupervisedMs = min(d.term.Since(d.supervised), d.term.Since(d.term.Started())).Milliseconds()
 	d.handover.Describe(s, d.supervised)
-	s.Keepers = d.keepers.Status()
+	s.Keepers, s.ShrinkPrice = d.keepers.Status(), d.keepers.Price()
 	for _, r := range d.requests {
 		s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+r.bytes, s.VerifyBytesDone+r.bytesDone
 		if v := r.verification; v != nil {

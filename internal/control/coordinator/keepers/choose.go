@@ -42,6 +42,9 @@ func (ke *Keepers) choose(staying []string, wanted, most uint32, zones map[strin
 			return &pb.Keepers{Names: names, Zones: zones, Wanted: wanted, Most: most}, ""
 		}
 	}
+	if len(stays) >= len(own) || int(wanted) >= len(own) {
+		return nil, fmt.Sprintf("all %d would be keepers", len(own))
+	}
 	return nil, fmt.Sprintf("no %d of its %d nodes have the room for %d copies, in as many domains, of what the store lacks", min(int(most), len(own)-1), len(own), copies)
 }
 

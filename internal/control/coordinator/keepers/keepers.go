@@ -3,6 +3,7 @@
 package keepers
 
 import (
+	"cmp"
 	"slices"
 
 	"halyard.example/kedge/internal/control/catalog"
@@ -88,7 +89,9 @@ func (ke *Keepers) Status() *pb.KeepersStatus {
 		return nil
 	}
 	s := &pb.KeepersStatus{Nodes: ke.cat.Keepers.GetNames(), NoRoom: ke.plan.noRoom, Released: ke.shrunk()}
-	if !ke.cat.HasKeepers() {
+	if ke.cat.Shrinks() {
+		s.Waiting = cmp.Or(ke.dependence(), "the store's files are being checked")
+	} else if !ke.cat.HasKeepers() {
 		for _, n := range ke.fleet.Live() {
 			s.Nodes = append(s.Nodes, n.Name())
 		}

@@ -32,7 +32,7 @@ func (ke *Keepers) Shrink(wish *pb.Shrink) func() (done bool, err error) {
 			return true, keepsItsNodes("a run has begun")
 		case begun:
 			return true, keepsItsNodes(ke.cat.Keepers.CalledOff)
-		case !ke.fleet.Keepers.Follow(nil) || !ke.copies.Retaining() || ke.attempts.Finishing(ke.term.Now()):
+		case !ke.mayJudge():
 			return false, nil
 		}
 		var keepers *pb.Keepers
@@ -47,6 +47,11 @@ func (ke *Keepers) Shrink(wish *pb.Shrink) func() (done bool, err error) {
 		ke.log(keepers, fmt.Sprintf("%d keepers gather what the store lacks", len(keepers.Names)))
 		return false, nil
 	}
+}
+
+// mayJudge reports whether it is known what the store is to get, and every node has its usual role.
+func (ke *Keepers) mayJudge() bool {
+	return ke.fleet.Keepers.Follow(nil) && ke.fleet.Gathered() && ke.copies.Retaining() && !ke.attempts.Finishing(ke.term.Now())
 }
 
 func keepsItsNodes(why string) error {
@@ -102,7 +107,7 @@ func (ke *Keepers) stepShrinking() {
 		ke.log(&pb.Keepers{CalledOff: why}, "all nodes stay, since "+why)
 	case !slices.Equal(chosen.Names, ke.cat.Keepers.Names):
 		ke.log(chosen, fmt.Sprintf("the keepers have changed, and are now %d", len(chosen.Names)))
-	case !ke.selfSufficient():
+	case ke.dependence() != "":
 		ke.proofs.Close()
 	case ke.proofs.Hold(ke.collector.Pinned):
 		ke.proofs.Close()
@@ -110,15 +115,27 @@ func (ke *Keepers) stepShrinking() {
 	}
 }
 
-// selfSufficient reports whether the keepers alone have the votes, and every copy and record that is needed, in enough domains.
-func (ke *Keepers) selfSufficient() bool {
-	elsewhere := func(v *pb.Voter) bool { return !ke.roles.Seated(v) || !ke.fleet.Named(v.Name).Keeper() }
-	unsettled := func(k *pb.Checkpoint) bool {
-		return !catalog.Secure(k) && (ke.awaitsCopies(k) || !k.Durable() && !ke.confirmer.Recorded(k))
+// dependence says why the leavers are still needed. It is empty once the keepers alone have the votes, and every copy and record, in enough domains.
+func (ke *Keepers) dependence() string {
+	for _, k := range ke.needed(true) {
+		switch {
+		case catalog.Secure(k):
+		case ke.awaitsCopies(k):
+			return fmt.Sprintf("checkpoint %d (step %d) is being gathered", k.Record.Id, k.Record.Step)
+		case !k.Durable() && !ke.confirmer.Recorded(k):
+			return fmt.Sprintf("the record of checkpoint %d (step %d) is being synced", k.Record.Id, k.Record.Step)
+		}
 	}
-	// The store log must be able to take the smaller roster.
-	ready := ke.term.StoreError() == "" && ke.cat.Flushed(ke.cat.Version) && !ke.fleet.Overdue()
-	return ready && !slices.ContainsFunc(ke.roles.Voters(), elsewhere) && !slices.ContainsFunc(ke.needed(true), unsettled)
+	elsewhere := func(v *pb.Voter) bool { return !ke.roles.Seated(v) || !ke.fleet.Named(v.Name).Keeper() }
+	switch {
+	case slices.ContainsFunc(ke.roles.Voters(), elsewhere):
+		return "the votes are being moved"
+	case ke.term.StoreError() != "" || !ke.cat.Flushed(ke.cat.Version):
+		return "the store log cannot take the smaller roster yet"
+	case ke.fleet.Overdue():
+		return "a node has not answered"
+	}
+	return ""
 }
 
 // awaitsCopies reports whether a bundle of k has too few on the keepers. One that only the store has any more gains nothing from the leavers.

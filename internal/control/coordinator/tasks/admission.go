@@ -112,6 +112,9 @@ func (ts *Tasks) IsGranted(n *fleet.Node) bool { return loadOf(n).granted }
 // SlotsInAll returns how many streams the store is given at once.
 func (ts *Tasks) SlotsInAll() int { return ts.slots.limit() }
 
+// SlotsThatSuffice returns the fewest streams with which the store is known to be nearly as fast.
+func (ts *Tasks) SlotsThatSuffice() int { return ts.slots.fewest() }
+
 // A stream may be shed while it has done less than one part in shedBelow.
 const shedBelow = 5
 

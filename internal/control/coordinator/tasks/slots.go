@@ -83,6 +83,14 @@ func (s *slots) climb(rung int) {
 
 func (s *slots) limit() int { return cmp.Or(s.fixed, slotsOn(s.rung)) }
 
+func (s *slots) fewest() int {
+	rung := s.best
+	for rung > 0 && s.rates[rung-1] > 0 && s.rates[rung-1]*slotGain >= s.rates[s.best] {
+		rung--
+	}
+	return cmp.Or(s.fixed, slotsOn(rung))
+}
+
 func (s *slots) measuring() bool {
 	return s.fixed == 0 && 4*s.busy > 3*s.limit() && s.busy <= s.limit()
 }
