@@ -79,7 +79,7 @@ test-privileged test-upgrade: test-%:
 	$(GO) run ./test/run -j $(SCRIPT_JOBS) test/$*
 
 # Some fault scenarios of every family, or with FAULTS= all but the soaks. They judge pauses, so each gets four cores. Needs root.
-FAULTS ?= damage hand-over-kill hand-over hand-over-diskless read-ahead read-ahead-reshard \
+FAULTS ?= damage shrink shrink-diskless shrink-troubled hand-over-kill hand-over hand-over-diskless read-ahead read-ahead-reshard \
   grey-two-racks grey-loss-5 grey-thin grey-flapping grey-deaf grey-all-thin lasting-cut-rack lasting-dead-disk lasting-refused-node \
   smooth smooth-diskless diskless-tight diskless-repair kill-rack freeze-agent freeze-leader cut-rack wipe-rack old-disk-rack power-cut \
   kill-store full-store two-racks one-rack rows row-stays-down repair loss-in-repair outputs full-cap purge operator recover fork unrestored pins exit-status bad-node set-up fewer-nodes hung-disk \

@@ -25,7 +25,7 @@ func (c *Config) isErrand() bool { return slices.Contains(errands, c.verb) }
 func (c *Config) keepToErrand() {
 	c.Watch, c.FallBack, c.HangAfter, c.Sizes = watched.Patterns{}, 0, 0, nil
 	c.Clean, c.Requeue, c.Chain, c.TakeOver = c.Clean && slices.Contains(c.Typed, "clean"), false, false, false
-	c.Successors, c.ChainAhead, c.KeeperJob = 0, 0, KeeperJob{}
+	c.Successors, c.ChainAhead, c.KeeperJob, c.Shrink = 0, 0, KeeperJob{}, shrinkNever
 	if c.AsKeepers {
 		c.Spares, c.Ranks, c.Launcher, c.SameNodes = 0, 0, false, false
 	}

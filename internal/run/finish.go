@@ -69,7 +69,7 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 // finish drains the job, and then completes its result with what the nodes and the store show.
 func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Result) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	r.shrinker = r.newShrinker(ctx, result)
+	r.shrinker = newShrinker(ctx, r, result)
 	defer r.shrinker.wait()
 	defer cancel()
 	r.starved = result.Starved

@@ -231,7 +231,7 @@ func (c *Config) complete() (err error) {
 	case c.Requeue && !c.inSlurm():
 		return errcode.New(errcode.Invalid, "--requeue works only in a Slurm batch job")
 	}
-	if err := cmp.Or(c.checkChange(), checkKeepers(c), c.checkShrink(), checkSizes(c), c.Watch.Check(), process.FindProgram(c.Command[0])); err != nil {
+	if err := cmp.Or(c.checkChange(), checkKeepers(c), checkShrink(c), checkSizes(c), c.Watch.Check(), process.FindProgram(c.Command[0])); err != nil {
 		return err
 	}
 	if !c.watching() {

@@ -57,7 +57,7 @@ func (s Shrink) keepers() uint32 {
 func (s Shrink) asked() bool { return s == shrinkAlways || s.keepers() > 0 }
 
 // whyNoShrinking names what rules it out from the start, or is empty.
-func (c *Config) whyNoShrinking() string {
+func whyNoShrinking(c *Config) string {
 	switch {
 	case c.SameNodes:
 		return "--same-nodes"
@@ -71,8 +71,8 @@ func (c *Config) whyNoShrinking() string {
 	return ""
 }
 
-func (c *Config) checkShrink() error {
-	if why := c.whyNoShrinking(); c.Shrink.asked() && why != "" {
+func checkShrink(c *Config) error {
+	if why := whyNoShrinking(c); c.Shrink.asked() && why != "" && !c.isErrand() {
 		return errcode.New(errcode.Invalid, "--shrink %v does not work with %s; leave it out", c.Shrink, why)
 	}
 	return nil
@@ -89,11 +89,11 @@ type shrinker struct {
 }
 
 // newShrinker returns the one for a job's last drain, which lasts until ctx ends.
-func (r *runner) newShrinker(ctx context.Context, result *Result) *shrinker {
+func newShrinker(ctx context.Context, r *runner, result *Result) *shrinker {
 	wanted := r.Shrink.asked() || r.Shrink != shrinkNever && r.site.slurm != nil && slurm.IsTheScript() && !r.Rehearsal
 	// Only the nodes themselves can free their disks, or say what became of a call that is still open.
 	needsNodes := r.Clean && result.Outcome == Finished || result.Undecided
-	if !wanted || needsNodes || r.whyNoShrinking() != "" || r.site.agents == nil {
+	if !wanted || needsNodes || whyNoShrinking(&r.Config) != "" || r.site.agents == nil {
 		return nil
 	}
 	return &shrinker{runner: r, ctx: ctx, slurm: r.site.slurm.Shrinker(patience(&r.Config, r.emit))}

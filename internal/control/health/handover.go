@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -13,6 +14,11 @@ func handover(s *pb.Status) string {
 	if h := s.Handover; h != nil {
 		text := fmt.Sprintf("from %s, with %s still held", strings.Join(h.Donors, ", "), Count(h.Nodes, "node"))
 		parts = append(parts, strings.TrimSuffix(text+": "+h.Waiting, ": "))
+	}
+	if k := s.Keepers; k.GetWaiting() != "" {
+		parts = append(parts, fmt.Sprintf("to %s, with %s of %s: %s", Count(len(k.Nodes), "keeper"), units.Size(k.BytesDone), units.Size(k.Bytes), k.Waiting))
+	} else if k.GetReleased() {
+		parts = append(parts, fmt.Sprintf("to %s; the other nodes have gone", Count(len(k.Nodes), "keeper")))
 	}
 	for _, next := range s.Successors {
 		state := "starting"

@@ -113,6 +113,17 @@ func (p Place) widest() Place {
 	return p
 }
 
+// Balanced reports whether the loss of any one domain would leave half of the keepers. With fewer, no new epoch could begin by itself.
+func Balanced(keepers []Shelf) bool {
+	inZone := map[Place]int{}
+	for _, s := range keepers {
+		if inZone[s.Place.widest()]++; 2*inZone[s.Place.widest()] > len(keepers) {
+			return false
+		}
+	}
+	return true
+}
+
 // Recruit returns the candidates in the order in which they should join the keepers. Each comes from the zone that has the
 // fewest so far, and there from the rack that has the fewest. So no domain's loss takes more of them than it must, and no uplink carries more.
 func Recruit(keepers, candidates []Shelf) []Shelf {

@@ -90,6 +90,9 @@ func TestHalyardEndsOnAbout180Keepers(t *testing.T) {
 	e := Ending{Nodes: 2048, Bytes: 80e12, Copies: 2, Rate: 10e9, Drain: 1024 * time.Second}
 	require.InDelta(t, 180, e.Best(), 5)
 	require.Less(t, e.NodeSeconds(e.Best()), e.NodeSeconds(e.Nodes)/6)
+	e.Bytes *= 2
+	require.InDelta(t, 253, e.Best(), 5, "with both checkpoints that are kept by default")
+	require.Less(t, e.NodeSeconds(e.Best()), e.NodeSeconds(e.Nodes)/4)
 	e.Drain = time.Second
 	require.InEpsilon(t, e.NodeSeconds(e.Nodes), e.NodeSeconds(e.Best()), 0.05, "the drain ends about as soon as any gathering would")
 }

@@ -66,7 +66,7 @@ var noDrains = []string{"--drain-rate", "10kB/s"}
 var slowDrains = []string{"--drain-rate", "8MB/s"}
 
 func scenarios() []scenario {
-	all := slices.Concat(smoothScenarios(), lastingScenarios(), greyScenarios(), disklessScenarios(), handOverScenarios(), keeperJobScenarios(), readAheadScenarios(), rowScenarios(), thirdScenarios())
+	all := slices.Concat(smoothScenarios(), lastingScenarios(), greyScenarios(), disklessScenarios(), handOverScenarios(), keeperJobScenarios(), shrinkScenarios(), readAheadScenarios(), rowScenarios(), thirdScenarios())
 	for _, k := range kinds {
 		all = append(all, scenario{name: k.name, root: k.root, script: func(r *runner) {
 			warmUp(r)

@@ -156,7 +156,8 @@ simulation=TestShrinking
 plant leavers-count control/coordinator/copies/copies.go 's/ && len(c.fleet.Keepers.Leavers()) == 0//'
 plant shrunk-with-voters-outside control/coordinator/keepers/shrink.go 's/ || !ke.fleet.Named(v.Name).Keeper()//'
 plant shrunk-ahead-of-log control/coordinator/keepers/shrink.go 's/ && ke.cat.Flushed(ke.cat.Keepers.Released)//'
-plant pins-left-behind control/coordinator/keepers/keepers.go 's/ || ke.collector.BoundForStore(id)//'
+plant kept-left-behind control/coordinator/keepers/keepers.go 's/slices.Concat(bound, others, /slices.Concat(bound, others[:0], /'
+plant keepers-lopsided control/placement/shelve.go 's/2\*inZone/0*inZone/'
 plant keepers-in-one-row control/coordinator/roles/zones.go 's/zones = ro.cat.Keepers.Zones/_ = zones/'
 
 packages=(./internal/lab/sim)

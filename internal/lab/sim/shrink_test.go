@@ -29,13 +29,14 @@ const (
 // ending has allocations follow each other through the store. Each shrinks as it ends.
 type ending struct {
 	*chain
-	hazard        hazard
-	stopsAt       time.Time
-	drain, shrink request
-	shrinkIsOver  bool
-	recovers      bool
-	struck        bool
-	awaited       []*fact // by the end in hand
+	hazard                hazard
+	stopsAt               time.Time
+	drain, shrink         request
+	shrinkIsOver          bool
+	recovers              bool
+	struck, struckKeepers bool     // the second once the other nodes had gone
+	awaited               []*fact  // by the end in hand
+	stored                []uint64 // as it began
 
 	shrunk, refused int
 }
@@ -116,6 +117,9 @@ func (e *ending) supervise(a *allocation) {
 		a.stage, w.runs[len(w.runs)-1].broken = stopping, true
 	case a.stage == stopping && !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.parts) > 0 }):
 		a.stage, e.awaited = ceding, e.bound()
+		for _, d := range w.ledger().Durable {
+			e.stored = append(e.stored, d.Id)
+		}
 		e.strikeSoon()
 	case a.stage != ceding, w.rand.IntN(4) > 0:
 	case !unanswered(e.drain) && e.recovers:
@@ -169,7 +173,7 @@ func (e *ending) strike() {
 			n.allocation = nil
 		}
 	}
-	e.struck = true
+	e.struck, e.struckKeepers = true, len(w.ledger().Roster) < len(w.nodes)
 	w.excuse()
 }
 
@@ -191,6 +195,8 @@ func (e *ending) hearAnswers(answers map[uint64]*pb.Answer) {
 		checkAnswer(w, r, answer)
 		switch e.drain = (request{}); {
 		case r.command.Verb == pb.Command_RECOVER:
+		case answer.Error != "" && !r.leader.group.cat.Active && e.hazard == oneLoss && e.struckKeepers:
+			w.violate("one loss has left too few keepers to go on")
 		case answer.Error != "" && !r.leader.group.cat.Active:
 			e.recovers = e.hazard == oneLoss // a launcher goes on with the nodes that are left
 		default:
@@ -249,9 +255,9 @@ func (e *ending) checkKeepers(l *leader, chosen *pb.Keepers) {
 		}
 		return l.domains(onKeeper) >= 2 && (l.rows(onKeeper) >= 2 || len(chosen.Zones) == 0)
 	}
-	for _, f := range e.awaited {
+	for _, f := range w.facts {
 		k := cat.Find(f.id)
-		if k == nil || catalog.Secure(k) || !f.pinned && k != cat.Candidates()[0] {
+		if k == nil || catalog.Secure(k) || f.expired || !slices.Contains(w.needing(f.call.bundles[0]), f) || !w.counts(l, k) && !slices.Contains(e.awaited, f) {
 			continue
 		}
 		strays := func(b *pb.Bundle) bool { return l.domains(holds(b, false)) > 0 && !apart(owns(b)) }
@@ -264,7 +270,7 @@ func (e *ending) checkKeepers(l *leader, chosen *pb.Keepers) {
 	}
 }
 
-// checkFetch requires that, with no faults, keepers fetch only what the end waits for, within their room, and no copy too many.
+// checkFetch requires that, with no faults, keepers fetch only what the store lacks, within their room, and no copy too many.
 func (e *ending) checkFetch(n *node, bundle uint64) {
 	w := e.w
 	if e.hazard != noHazard || !n.down.Orders.Keeper {
@@ -276,8 +282,10 @@ func (e *ending) checkFetch(n *node, bundle uint64) {
 	switch {
 	case len(others) >= int(w.settings.Copies) && slices.ContainsFunc(others, func(m *node) bool { return m.row == "" || m.row != others[0].row }):
 		w.violate("%s has fetched a bundle that %d keepers have already", n.name, len(others))
-	case !slices.ContainsFunc(w.facts, func(f *fact) bool { return f.call == w.callOf[bundle] && (f.pinned || f.id >= e.awaited[0].id) }):
-		w.violate("%s has fetched a bundle of call %d, which the end does not wait for", n.name, w.callOf[bundle].seq)
+	case !slices.ContainsFunc(w.facts, func(f *fact) bool {
+		return f.call == w.callOf[bundle] && (f.pinned || !slices.Contains(e.stored, f.id))
+	}):
+		w.violate("%s has fetched a bundle of call %d, which the store has", n.name, w.callOf[bundle].seq)
 	case int64(len(n.copies))*stateBytes > n.keeperRoom:
 		w.violate("%s has fetched more than it has room for", n.name)
 	}

@@ -16,6 +16,4 @@ requeued() { scontrol show job "$J" | grep -q 'Restarts=1'; }
 within 110 requeued || wrong "the job is $(job_state), and was not requeued: $(show_job; squeue -s)"
 show_job
 [ "$(steps durable)" = 1 ] || wrong "step 1 is not durable"
-waits() { [ "$(job_state)" = PENDING ]; }
-within 100 waits && [ "$(nodes_of_job)" = 6 ] || wrong "the job waits for fewer nodes: $(scontrol show job "$J")"
-right "the other keepers drained, and requeued the whole job"
+right "the other keepers drained, and requeued the job"

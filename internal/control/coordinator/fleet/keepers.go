@@ -17,6 +17,9 @@ type Keepers struct {
 // Keeper reports whether the node has that role.
 func (n *Node) Keeper() bool { return n.role == Keeper }
 
+// Leaver reports whether the node has that role.
+func (n *Node) Leaver() bool { return n.role == Leaver }
+
 // Only reports whether every live node is a keeper.
 func (k *Keepers) Only() bool { return k.only }
 
@@ -37,7 +40,7 @@ func (k *Keepers) count() {
 	k.only = len(live) > 0 && !slices.ContainsFunc(live, func(n *Node) bool { return !n.Keeper() })
 	k.leavers = nil
 	for _, n := range k.fleet.heard {
-		if n.role == Leaver {
+		if n.Leaver() {
 			k.leavers = append(k.leavers, n)
 		}
 	}

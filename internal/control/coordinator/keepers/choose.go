@@ -15,7 +15,7 @@ const growth = 16
 // choose returns the keepers: the leader, those of staying that are up, and as many more as are wanted, or as the copies need.
 // Otherwise it says why no choice will do.
 func (ke *Keepers) choose(staying []string, wanted, most uint32, zones map[string]string) (keepers *pb.Keepers, why string) {
-	needed, own := ke.needed(true), slices.Concat(ke.fleet.Live(), ke.fleet.Keepers.Leavers())
+	needed, own := ke.needed(), slices.Concat(ke.fleet.Live(), ke.fleet.Keepers.Leavers())
 	stays := map[string]bool{ke.term.Config().Hello.Name: true}
 	for _, name := range staying {
 		stays[name] = true
@@ -38,6 +38,9 @@ func (ke *Keepers) choose(staying []string, wanted, most uint32, zones map[strin
 	line = append(line, placement.Recruit(line, sound)...)
 	line = append(line, placement.Recruit(line, doubted)...)
 	for limit := min(max(count, int(most)), len(own)-1); count <= limit; count = min(count+1+count/growth, max(count+1, limit)) {
+		for count < limit && !placement.Balanced(line[:count]) {
+			count++
+		}
 		if names, fits := ke.suffice(line[:count], needed, copies); fits {
 			return &pb.Keepers{Names: names, Zones: zones, Wanted: wanted, Most: most}, ""
 		}
@@ -45,10 +48,10 @@ func (ke *Keepers) choose(staying []string, wanted, most uint32, zones map[strin
 	if len(stays) >= len(own) || int(wanted) >= len(own) {
 		return nil, fmt.Sprintf("all %d would be keepers", len(own))
 	}
-	return nil, fmt.Sprintf("no %d of its %d nodes have the room for %d copies, in as many domains, of what the store lacks", min(int(most), len(own)-1), len(own), copies)
+	return nil, fmt.Sprintf("no %d of its %d nodes are spread evenly enough, and have the room for %d copies of what the store lacks", min(int(max(most, wanted)), len(own)-1), len(own), copies)
 }
 
-// suffice reports whether these keepers can have all that is needed, and its records in enough domains. It also returns their names.
+// suffice reports whether these keepers can have all that is needed, and can go on without any one domain. It also returns their names.
 func (ke *Keepers) suffice(shelves []placement.Shelf, needed []*pb.Checkpoint, copies int) (names []string, fits bool) {
 	cover := placement.NewCover(copies)
 	for _, shelf := range shelves {
@@ -61,7 +64,7 @@ func (ke *Keepers) suffice(shelves []placement.Shelf, needed []*pb.Checkpoint, c
 		return found
 	})
 	_, fits = placement.Shelve(s.parcels, shelves, copies)
-	return names, fits && cover.Suffices()
+	return names, fits && cover.Suffices() && placement.Balanced(shelves)
 }
 
 // racksOf counts them, up to the most copies that there can be.

@@ -23,7 +23,7 @@ type plan struct {
 
 // gather keeps every keeper's link busy, until each needed bundle has its copies.
 func (ke *Keepers) gather() {
-	needed := ke.needed(ke.cat.HasKeepers())
+	needed := ke.needed()
 	wanted := func(t *tasks.Task) bool {
 		return t.Node.Keeper() && slices.Contains(needed, t.Checkpoint)
 	}

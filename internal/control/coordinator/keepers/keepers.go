@@ -60,27 +60,32 @@ func (ke *Keepers) Step() {
 	ke.stepShrinking()
 }
 
-// needed returns the checkpoints that keepers are to have, in the order of their worth.
-//
-// An allocation that shrinks gathers what its end waits for. Any other kept checkpoint would have stayed behind on its nodes in any case.
+// needed returns the checkpoints that keepers are to have, in the order of their worth. Those are the kept ones that the store lacks.
 // A durable pin is gathered too while the nodes have it, since their copies may go only once the store's have been read back, and that takes far longer.
-func (ke *Keepers) needed(shrinking bool) []*pb.Checkpoint {
-	var lacked, unproven []*pb.Checkpoint
-	candidates := ke.cat.Candidates()
+func (ke *Keepers) needed() []*pb.Checkpoint {
+	var bound, others, unproven []*pb.Checkpoint
 	for _, k := range slices.Backward(ke.cat.Checkpoints) {
 		id := k.Record.Id
-		bound := len(candidates) > 0 && k == candidates[0] || k.Durable() || ke.collector.BoundForStore(id)
 		switch stays := ke.copies.IsLocal(id) || !ke.copies.Retaining(); {
-		case !stays || !ke.cat.History().Usable(k):
+		case !stays || !ke.cat.History().Usable(k) || ke.copies.Lost(k):
 		case catalog.Secure(k):
 			if ke.collector.Pinned(id) && ke.copies.AnyCopy(k) {
 				unproven = append(unproven, k)
 			}
-		case bound || !shrinking:
-			lacked = append(lacked, k)
+		case ke.boundForStore(k):
+			bound = append(bound, k)
+		default:
+			others = append(others, k)
 		}
 	}
-	return append(lacked, unproven...)
+	return slices.Concat(bound, others, unproven)
+}
+
+// boundForStore reports whether the store lacks k, and the end of the allocation waits for it.
+func (ke *Keepers) boundForStore(k *pb.Checkpoint) bool {
+	candidates := ke.cat.Candidates()
+	newest := len(candidates) > 0 && k == candidates[0]
+	return !catalog.Secure(k) && (newest || ke.collector.BoundForStore(k.Record.Id))
 }
 
 // Status returns nil unless the job is on keepers.
@@ -97,7 +102,7 @@ func (ke *Keepers) Status() *pb.KeepersStatus {
 		}
 	}
 	wanted := ke.fleet.CopiesWanted()
-	for _, k := range ke.needed(ke.cat.HasKeepers()) {
+	for _, k := range ke.needed() {
 		for _, b := range k.Record.Bundles {
 			s.Bytes += int64(wanted) * b.Bytes
 			s.BytesDone += int64(min(wanted, len(ke.copies.OwnHolders(b)))) * b.Bytes

@@ -1,10 +1,8 @@
 package keepers
 
 import (
-	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -21,14 +19,13 @@ func (ke *Keepers) Price() *pb.ShrinkPrice {
 	if ke.cat.Drain.Id == 0 || !ke.cat.Drain.Final || ke.fleet.Keepers.Only() || !ke.mayJudge() || ke.obstacle() != "" {
 		return nil
 	}
-	lacked := slices.DeleteFunc(ke.needed(true), catalog.Secure)
 	e := placement.Ending{Nodes: len(ke.fleet.Live()), Copies: ke.fleet.CopiesWanted(), Rate: guessedRate}
 	var undrained, largest int64
-	for _, k := range ke.needed(true) {
-		e.Bytes += ke.copies.HealthOf(k).Bytes()
-	}
-	for _, k := range lacked {
+	for _, k := range ke.needed() {
 		left := ke.copies.HealthOf(k).Bytes()
+		if e.Bytes += left; !ke.boundForStore(k) {
+			continue
+		}
 		if k.Dir != "" {
 			done, all := ke.work.DrainedBytes(k)
 			left = all - done

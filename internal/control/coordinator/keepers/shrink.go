@@ -69,10 +69,8 @@ func (ke *Keepers) obstacle() string {
 	hasRanks := func(n *fleet.Node) bool {
 		return slices.ContainsFunc(n.Up().GetReport().GetRuns(), func(r *pb.RunReport) bool { return r.Connected > 0 })
 	}
-	candidates := ke.cat.Candidates()
 	outOfReach := func(k *pb.Checkpoint) bool {
-		awaited := len(candidates) > 0 && k == candidates[0] || ke.collector.BoundForStore(k.Record.Id)
-		return awaited && !catalog.Secure(k) && (!ke.copies.Whole(k) || !ke.cat.History().Usable(k))
+		return ke.boundForStore(k) && (!ke.copies.Whole(k) || !ke.cat.History().Usable(k))
 	}
 	switch {
 	case ke.cat.HasDonors() || ke.cat.Cession != nil:
@@ -85,7 +83,7 @@ func (ke *Keepers) obstacle() string {
 		return "a checkpoint is not saved in two domains"
 	case ke.fleet.RecordsMayBeAway() || len(ke.cat.MissingPins()) > 0 || slices.ContainsFunc(ke.cat.Checkpoints, outOfReach):
 		return "nodes that are away may have a part of what the store lacks"
-	case !slices.ContainsFunc(ke.needed(true), func(k *pb.Checkpoint) bool { return !catalog.Secure(k) }):
+	case !slices.ContainsFunc(ke.cat.Checkpoints, ke.boundForStore):
 		return "the store lacks nothing"
 	}
 	return ""
@@ -117,7 +115,7 @@ func (ke *Keepers) stepShrinking() {
 
 // dependence says why the leavers are still needed. It is empty once the keepers alone have the votes, and every copy and record, in enough domains.
 func (ke *Keepers) dependence() string {
-	for _, k := range ke.needed(true) {
+	for _, k := range ke.needed() {
 		switch {
 		case catalog.Secure(k):
 		case ke.awaitsCopies(k):

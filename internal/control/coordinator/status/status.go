@@ -89,7 +89,7 @@ func (rp *Reporter) Info(k *pb.Checkpoint) *pb.CheckpointInfo {
 	}
 	info.Candidate, info.Whole = catalog.Candidate(k, rp.floor()) && info.State != pb.StateLost, rp.copies.Whole(k)
 	if rp.copies.IsLocal(r.Id) {
-		info.BundlesShort, info.BundlesUnsynced = uint32(len(h.Short())), uint32(h.Unsynced())
+		info.BundlesShort, info.BundlesUnsynced = uint32(copies.Short(rp.copies, k)), uint32(h.Unsynced())
 	}
 	rp.collector.Explain(k, info)
 	return info
