@@ -184,7 +184,7 @@ func (r *runner) watchDrain(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(waits.LookEvery):
+		case <-time.After(r.shrinker.nextLook(began)):
 		}
 		status, err := r.status(ctx)
 		if r.agentsEnded(status) {

@@ -16,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // Shrink says whether the last drain is left to a few keepers. Its value is one of the words below, or the number of keepers.
@@ -117,6 +118,14 @@ func (s *shrinker) consider(status *pb.Status) {
 			s.runner.emit(Event{Kind: "drain", Text: err.Error()})
 		}
 	})
+}
+
+// nextLook returns the time until the next status of a drain. All nodes idle until the first that has a price.
+func (s *shrinker) nextLook(drainBegan time.Time) time.Duration {
+	if s != nil && !s.begun && time.Since(drainBegan) < waits.LookEvery {
+		return waits.PollEvery
+	}
+	return waits.LookEvery
 }
 
 // wait is called once the context has ended.

@@ -8,4 +8,4 @@ start_slurm 6
 
 store_speeds_up() { touch "$T/fast"; }
 nodes_of_job() { squeue -h -j "${1:-$J}" -o %D; }
-has_shrunk() { job_said 'let .* go after' && [ "$(nodes_of_job)" -le 3 ]; }
+has_shrunk() { job_said 'let .* go after' && [ "$(nodes_of_job)" -le 4 ]; } # two, or four if the leader is in the first rack too

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A job shrinks to three keepers as it stops. Then the node with its script dies, which is one of them.
+# A job shrinks to a few keepers as it stops. Then the node with its script dies, which is one of them.
 # Right (shrinking.md): the guards have moved to the other keepers, which drain the checkpoint and requeue the job.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc libfuse3-dev.
 . "$(dirname "$0")/../../lib/lib.sh" shrinking

@@ -14,14 +14,14 @@ submit --nodes=6 --exclusive job.sh
 within 120 job_said 'saved step 1' || no_setup "$(show_job)"
 scancel --batch --signal=USR1 "$J"
 within 60 has_shrunk || wrong "the job has $(nodes_of_job) nodes: $(show_job)"
-sbatch -Q --nodes=3 --exclusive -o /dev/null --wrap 'touch other' || no_setup
+sbatch -Q --nodes=2 --exclusive -o /dev/null --wrap 'touch other' || no_setup
 within 60 test -e other || wrong "no other job can have the nodes: $(sinfo)"
 [ -z "$(steps durable)" ] || no_setup "the drain was over by then"
 store_speeds_up
 within 100 job_said requeueing || wrong "no requeue: $(show_job)"
 [ "$(steps durable)" = 1 ] || wrong "step 1 is not durable: $(show_job)"
 start_now() { scontrol update JobId="$J" StartTime=now 2>/dev/null; job_said 'from step 1'; }
-within 100 start_now || wrong "the job has not resumed: $(squeue; show_job)"
+within 100 start_now || wrong "the job has not resumed: $(squeue -t all; show_job; tail -20 "$T/slurmctld.log" "$T/n0.log")"
 job_said 'back with 6 nodes and 6 tasks' || wrong "the job is smaller: $(show_job)"
 
 rm "$T/fast"; touch go
