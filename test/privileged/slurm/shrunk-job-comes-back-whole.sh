@@ -20,8 +20,10 @@ within 60 test -e other || wrong "no other job can have the nodes: $(sinfo)"
 store_speeds_up
 within 100 job_said requeueing || wrong "no requeue: $(show_job)"
 [ "$(steps durable)" = 1 ] || wrong "step 1 is not durable: $(show_job)"
-start_now() { scontrol update JobId="$J" StartTime=now 2>/dev/null; job_said 'from step 1'; }
-within 100 start_now || wrong "the job has not resumed: $(squeue -t all; show_job; tail -20 "$T/slurmctld.log" "$T/n0.log")"
+# This only shortens Slurm's pause. With none, its nodes would refuse a job that they have killed in the same second.
+waits() { [ "$(job_state)" != COMPLETING ] && scontrol show job "$J" | grep -q Restarts=1; }
+within 100 waits && scontrol update JobId="$J" StartTime=now+3
+within 100 job_said 'from step 1' || wrong "the job has not resumed: $(squeue -t all; show_job)"
 job_said 'back with 6 nodes and 6 tasks' || wrong "the job is smaller: $(show_job)"
 
 rm "$T/fast"; touch go
