@@ -1,7 +1,7 @@
 #!/bin/bash
 # ecFlow submits three months to a private Slurm, with a real time limit of two minutes. A node dies in the first, and the second runs out of time. Needs root.
 # Right: only ecFlow submits jobs, the second month resumes where it stopped, and the output has each day once.
-ECF_HOST=head
+ECF_HOST="head"
 . "$(dirname "$0")/../lib/lib.sh" slurm ecflow
 start_slurm 6; new_store
 export KEDGE_AGENT_MEMORY=64MiB

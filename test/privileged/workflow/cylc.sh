@@ -26,7 +26,7 @@ cat >global.cylc <<END
         global init-script = export PATH='$PATH'
 END
 mkdir -p cylc-run/ocean; cp "$ROOT/examples/workflow/flow.cylc" cylc-run/ocean
-jobs=cylc-run/ocean/log/job
+jobs="cylc-run/ocean/log/job"
 said() { grep -qs "$2" "$jobs/2030-${1%/*}-01/model/${1#*/}"/job.{out,err}; }
 fails() { tail -n 30 log "$jobs"/*/model/0*/job.{out,err} | cut -c1-250; wrong "$@"; }
 expect() { within 100 said "$@" || fails "try $1 did not say '$2'"; }
