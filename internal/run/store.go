@@ -89,7 +89,7 @@ func (r *runner) storeIsToBlame(ctx context.Context, err error) bool {
 
 // isOutage reports whether an error from the store may pass with nobody's help.
 func isOutage(err error) bool {
-	return err != nil && !slices.Contains([]errcode.Code{errcode.Invalid, errcode.Denied, errcode.Unsafe}, errcode.CodeOf(err))
+	return err != nil && !store.Denies(err) && !slices.Contains([]errcode.Code{errcode.Invalid, errcode.Unsafe}, errcode.CodeOf(err))
 }
 
 // probeStore refuses a store on which agents would wait in vain. This machine may not mount it as the one

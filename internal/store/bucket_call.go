@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
@@ -16,16 +15,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"halyard.example/kedge/internal/base/errcode"
-)
-
-const (
-	// usualTries take about a second. Callers have their own ways to wait out a longer outage.
-	usualTries = 5
-	// uploadTries take about eight, since one request's failure costs all the parts that were sent before it.
-	uploadTries = 9
-	// persistentTries take about 13.
-	persistentTries = 10
-	firstDelay      = 25 * time.Millisecond
 )
 
 func newTransport(secure bool) (*http.Transport, error) {
@@ -60,44 +49,6 @@ func isPage(response *http.Response) bool {
 	return response.ContentLength != 0 && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html")
 }
 
-type persistent struct{}
-
-// Persistent is for long work that would have to begin again after one failure. It waits out a short outage of a bucket that has answered before.
-func Persistent(ctx context.Context) context.Context {
-	return context.WithValue(ctx, persistent{}, true)
-}
-
-// call makes a request until it has an answer that another try would not change. The request must bear repeating after it has taken effect.
-func (b *bucket) call(ctx context.Context, key string, tries int, request func(context.Context) error) error {
-	limit := patienceOf(ctx)
-	if ctx.Value(persistent{}) != nil && b.seen.Load() {
-		tries = persistentTries
-	}
-	for delay := firstDelay; ; delay *= 2 {
-		used := b.keys.current.Load()
-		began := time.Now()
-		err := request(withPatience(ctx, limit))
-		if err == nil {
-			b.seen.Store(true)
-			return nil
-		}
-		if time.Since(began) >= limit {
-			limit *= 2
-		}
-		again, err := b.explain(ctx, key, err, used)
-		if tries--; !again || tries == 0 {
-			return err
-		}
-		select {
-		case <-time.After(delay*3/4 + rand.N(delay/2)): // so that a crowd does not come back in step
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %s", ctx.Err(), err.Error())
-		}
-		// A server that refuses expired keys may hang up before the request is sent, so any failure may mean that.
-		b.keys.renew(ctx)
-	}
-}
-
 // explain classifies a request's failure and adds the next step. It wraps none of the library's errors:
 // they may hold secrets, and a connection's io.EOF is not the end of a file.
 func (b *bucket) explain(ctx context.Context, key string, err error, used *credentials.Value) (again bool, _ error) {
@@ -128,8 +79,13 @@ func (b *bucket) explain(ctx context.Context, key string, err error, used *crede
 		return false, fail(errcode.Invalid, "has no bucket at "+server, "check the name and AWS_ENDPOINT_URL; for a new job, make the bucket first")
 	case "QuotaExceeded", "XMinioAdminBucketQuotaExceeded":
 		answer.StatusCode = http.StatusInsufficientStorage
-	case "ExpiredToken", "InvalidToken", "InvalidTokenId", "TokenRefreshRequired":
+	case "ExpiredToken", "InvalidToken", "InvalidTokenId", "TokenRefreshRequired", minio.InvalidAccessKeyID: // MinIO forgets a session that has ended
+		if renewable := b.keys.file != "" && used.SessionToken != ""; renewable {
+			return true, fmt.Errorf("%w: %w", errKeysExpired, fail(errcode.Denied, "refuses access", b.keys.advice()))
+		}
 		answer.StatusCode = http.StatusForbidden
+	case "SlowDown":
+		answer.StatusCode = http.StatusTooManyRequests
 	case "RequestTimeTooSkewed":
 		return false, fail(errcode.Denied, "refuses this machine's time", "set its clock")
 	case "BadDigest", badChecksum, "IncompleteBody", "RequestTimeout":
@@ -145,12 +101,24 @@ func (b *bucket) explain(ctx context.Context, key string, err error, used *crede
 		return false, errcode.New(errcode.NoRoom, "the store is full (%s): %s", censor(said, used), makeRoom)
 	case status == http.StatusForbidden, status == http.StatusUnauthorized:
 		return true, fail(errcode.Denied, "refuses access", b.keys.advice())
+	case status == http.StatusTooManyRequests:
+		return true, &fs.PathError{Op: "ask for", Path: b.name.short() + "/" + key,
+			Err: errcode.New(errcode.Unreachable, "%w (%s): store %s is at its limit", errBusy, censor(said, used, b.keys.current.Load()), b.name.short())}
 	case status == http.StatusNotImplemented:
 		return false, fail(errcode.Invalid, "does not support a request that Kedge needs", useAnotherServer)
-	case status >= 300 && status < 500 && status != http.StatusNotFound && status != http.StatusRequestTimeout && status != http.StatusConflict && status != http.StatusTooManyRequests:
+	case status >= 300 && status < 500 && status != http.StatusNotFound && status != http.StatusRequestTimeout && status != http.StatusConflict:
 		return false, fail(errcode.Invalid, "refuses a request", "check AWS_ENDPOINT_URL and AWS_REGION")
 	}
 	return true, &fs.PathError{Op: "ask for", Path: b.name.short() + "/" + key, Err: fail(errcode.Unreachable, "does not answer", "check the server at "+server)}
 }
 
-var errUploadGone = errors.New("the upload has been cleared away")
+var (
+	errUploadGone  = errors.New("the upload has been cleared away")
+	errBusy        = errors.New("the server asks for fewer requests")
+	errKeysExpired = errors.New("the keys have expired")
+)
+
+// Denies reports whether a store's error is a refusal that will last. Keys that have expired in their file are not one, since whatever wrote them renews them.
+func Denies(err error) bool {
+	return errcode.CodeOf(err) == errcode.Denied && !errors.Is(err, errKeysExpired)
+}

@@ -9,12 +9,13 @@ import (
 	"sync/atomic"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/sizing"
 )
 
 const (
 	// S3 takes up to maxParts parts, all but the last of 5 MiB or more.
 	maxParts       = 10_000
-	leastPartBytes = 3 * blockBytes
+	leastPartBytes = sizing.LeastPart
 	// MostParts of a file are under way at once. Their sockets hold what the store takes between two beats.
 	MostParts = 8
 	// Parts that begin together end together. If all did, the store would idle until the next beat.
@@ -59,7 +60,7 @@ type part struct {
 }
 
 func newPartSink(ctx context.Context, limit int64, send func(context.Context, *part) error) *partSink {
-	s := &partSink{send: send, size: -1, partBytes: max(leastPartBytes, (limit/maxParts/blockBytes+1)*blockBytes)}
+	s := &partSink{send: send, size: -1, partBytes: max(sizing.Part(limit), (limit/maxParts/blockBytes+1)*blockBytes)}
 	s.changed.L = &s.mu
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -27,6 +28,7 @@ type upload struct {
 	id      string
 	byCRC   bool
 	unbegun error
+	opened  time.Time
 
 	mu    sync.Mutex
 	parts []minio.CompletePart
@@ -76,14 +78,14 @@ func (u *upload) send(ctx context.Context, p *part) error {
 		}
 		return u.putWhole(ctx, u.key, u.writer, func() io.Reader { return p.body() }, p.length, sum)
 	}
-	if u.begin.Do(func() { u.unbegun = u.start(ctx) }); u.unbegun != nil {
+	if u.begin.Do(func() { u.unbegun, u.opened = u.start(ctx), time.Now() }); u.unbegun != nil {
 		return u.unbegun
 	}
 	options, err := u.partOptions(p.bytes(), p.sum)
 	if err != nil {
 		return err
 	}
-	return u.call(ctx, u.key, uploadTries, func(whole context.Context) error {
+	return u.insist(ctx, func(whole context.Context) error {
 		return p.try(whole, u.byCRC, func(ctx context.Context, body io.Reader) error {
 			sent, err := u.client.PutObjectPart(ctx, u.name.bucket, u.object(u.key), u.id, p.number, body, p.length, options)
 			if err == nil && !u.byCRC {
@@ -105,7 +107,7 @@ func (u *upload) complete(ctx context.Context) error {
 		return nil
 	}
 	slices.SortFunc(u.parts, func(a, b minio.CompletePart) int { return cmp.Compare(a.PartNumber, b.PartNumber) })
-	err := u.call(ctx, u.key, uploadTries, func(ctx context.Context) error {
+	err := u.insist(ctx, func(ctx context.Context) error {
 		_, err := u.client.CompleteMultipartUpload(ctx, u.name.bucket, u.object(u.key), u.id, u.parts, minio.PutObjectOptions{})
 		return err
 	})

@@ -17,3 +17,6 @@ Models found or foresaw these while they built and tried a new design, so the ac
 | `files-after-labelled-output` | `--after` refuses an ID that a launcher has labelled with its rank. | [`kedge files --after`](../files-after.md) |
 | `legs`, `cylc`, `ecflow` | A workflow tool's part of a job runs out of its turn, or does not resume at a retry. | [Legs](../legs.md) |
 | `lost-first-node-is-the-tools` | Kedge requeues a job that a workflow tool also submits again. | The same |
+| `s3-parts-exceed-prefix-rate` | A drain needs twice the requests that Amazon promises a prefix. | [S3 at scale](../s3-at-scale.md) |
+| `s3-slowdown-restarts-bundle`, `s3-slowdown-is-told` | Ten seconds of `SlowDown` make a node send its whole bundle again, in silence. | The same |
+| `s3-expired-at-start` | Keys that have expired end a job at its start, though they are waited for later. | The same |

@@ -2,7 +2,7 @@ package sizing
 
 // The model of a node with no disk. See journal/diskless-memory.md.
 const (
-	// The heap, the connections and a part of a file for the store take leastWorking.
+	// The heap, the connections and the least part of a file for the store take leastWorking.
 	leastWorking = 24 << 20
 	// No more than an asideShare of the state comes out of --memory for those, so that a small state can have a small cap.
 	asideShare = 10
@@ -18,7 +18,7 @@ func (j Job) peak() int64 { return max(j.State, j.Checkpoint()) + int64(j.HeldCo
 func (j Job) HeldCopies() int { return j.Keep*j.Copies + 1 }
 
 func (j Job) working() int64 {
-	bytes := leastWorking + int64(j.Workers())*workerScratch + 2*j.Window()
+	bytes := leastWorking + int64(j.Workers())*workerScratch + 2*j.Window() + Part(j.State) - LeastPart
 	if j.HasRings() {
 		bytes += Rings
 	}

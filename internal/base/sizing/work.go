@@ -13,6 +13,10 @@ const (
 	LeastWindow = 8 << 20
 	smallBundle = 640 << 20
 
+	// A file goes to a bucket in parts, which grow with it in steps of a chunk. Amazon promises a prefix 3,500 writes a second,
+	// so the largest carry 58 GB/s. Larger ones would leave a slow stream too few sockets to last through a beat. See journal/s3-at-scale.md.
+	LeastPart, largestPart, partStep, fewestParts = 6 << 20, 16 << 20, 2 << 20, 48
+
 	// Rings is the memory through which a free core sends with no copy.
 	Rings = 12 << 20
 )
@@ -55,4 +59,9 @@ func (j Job) Window() int64 {
 		return min(withDisk, max(LeastWindow/4, j.State/128)+j.Spare/spareShare)
 	}
 	return withDisk
+}
+
+// Part is how much of a file of so many bytes a bucket gets by one request. A writer holds at least that.
+func Part(bytes int64) int64 {
+	return min(max(LeastPart, (bytes/fewestParts/partStep+1)*partStep), largestPart)
 }

@@ -14,6 +14,7 @@ import (
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/control/usher"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
 )
 
 // newWatcher returns one that only reads.
@@ -78,7 +79,7 @@ func (m *member) watchStore(ctx context.Context) error {
 			return err
 		}
 		// A store that refuses an agent at its start is misconfigured. Later it is down, and the node's copies are still needed.
-		if code := errcode.CodeOf(err); errors.Is(err, epoch.ErrNotOurs) || errors.Is(err, creds.ErrOtherKey) || seen == nil && (code == errcode.Denied || code == errcode.Unsafe) {
+		if code := errcode.CodeOf(err); errors.Is(err, epoch.ErrNotOurs) || errors.Is(err, creds.ErrOtherKey) || seen == nil && (store.Denies(err) || code == errcode.Unsafe) {
 			return err
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != complaint {

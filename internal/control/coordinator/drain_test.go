@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/control/coordinator/storework"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -201,6 +202,21 @@ func TestOnlyADrainThatWasLeftWhileWritingGivesTheNextLonger(t *testing.T) {
 	s.endDrain("")
 	s.save(run, 0, 1)
 	require.InDelta(t, 1, lasts(1), 0.2, "once a drain has ended")
+}
+
+func TestADrainWhosePartIsSentAgainIsNotBegunAnew(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.save(s.launch("run1"), 0, 1)
+	drain := s.c.tasks.All()[0]
+	report := &pb.TaskReport{Id: drain.ID(), BytesDone: 1, Setback: "SlowDown"}
+	s.ups[drain.Node.Session()-1].Report.Tasks = []*pb.TaskReport{report}
+	s.pass(3 * timing.TaskStall)
+	require.False(t, drain.Ended())
+	require.Equal(t, "SlowDown", s.c.work.DrainStatus().Setback)
+	report.Setback = ""
+	s.pass(time.Second)
+	require.True(t, drain.Ended(), "its next try hangs")
 }
 
 func TestASlowDrainThatBeganUnderAnotherLeaderRaisesTheMeasure(t *testing.T) {

@@ -60,6 +60,7 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 		m.note(Warning, true, "%s", floats.Explain(b))
 	}
 	m.note(Warning, s.StoreError != "" && !needsStore, "the store fails, so nothing becomes durable: %s", s.StoreError)
+	m.note(Warning, s.StoreError == "" && s.Drain.GetSetback() != "", "the store refuses some of the drain's writes, which are sent again: %s", s.Drain.GetSetback())
 	silent := s.StoreError == "" && s.StoreSilentMs > 0
 	m.note(Warning, silent && m.DrainStalledMs > 0, "the store has not answered for %s, so the drain has stalled", Span(s.StoreSilentMs))
 	m.note(Warning, silent && m.DrainStalledMs == 0, "the store has not answered for %s, so nothing becomes durable", Span(s.StoreSilentMs))

@@ -3174,6 +3174,7 @@ type TaskReport struct {
 	NoRoom        bool                   `protobuf:"varint,7,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                // with error: there was no room for what it wrote
 	Unreadable    bool                   `protobuf:"varint,8,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                      // with error: a CHECK_STORE could read the store, but not this file
 	SlowdownUs    int64                  `protobuf:"varint,400,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"`  // DRAIN, with done: about how long it has held up the node's ranks
+	Setback       string                 `protobuf:"bytes,410,opt,name=setback,proto3" json:"setback,omitempty"`                           // DRAIN: why the store has lately refused a piece, which the node sends again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3269,6 +3270,13 @@ func (x *TaskReport) GetSlowdownUs() int64 {
 		return x.SlowdownUs
 	}
 	return 0
+}
+
+func (x *TaskReport) GetSetback() string {
+	if x != nil {
+		return x.Setback
+	}
+	return ""
 }
 
 var File_node_proto protoreflect.FileDescriptor
@@ -3601,7 +3609,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05FETCH\x10\x02\x12\t\n" +
 	"\x05CHECK\x10\x03\x12\x0f\n" +
 	"\vCHECK_STORE\x10\x04\x12\t\n" +
-	"\x05STAGE\x10\x05\"\xfd\x01\n" +
+	"\x05STAGE\x10\x05\"\x98\x02\n" +
 	"\n" +
 	"TaskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -3616,7 +3624,8 @@ const file_node_proto_rawDesc = "" +
 	"unreadable\x18\b \x01(\bR\n" +
 	"unreadable\x12 \n" +
 	"\vslowdown_us\x18\x90\x03 \x01(\x03R\n" +
-	"slowdownUs*W\n" +
+	"slowdownUs\x12\x19\n" +
+	"\asetback\x18\x9a\x03 \x01(\tR\asetback*W\n" +
 	"\aSeating\x12\f\n" +
 	"\bNO_RANKS\x10\x00\x12\x0e\n" +
 	"\n" +

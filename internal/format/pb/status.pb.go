@@ -1798,6 +1798,7 @@ type DrainStatus struct {
 	StillMs       int64                  `protobuf:"varint,8,opt,name=still_ms,json=stillMs,proto3" json:"still_ms,omitempty"`               // since the drain in hand last moved a byte
 	LastStallMs   int64                  `protobuf:"varint,9,opt,name=last_stall_ms,json=lastStallMs,proto3" json:"last_stall_ms,omitempty"` // the part of last_took_ms that was a stall
 	RestsMs       int64                  `protobuf:"varint,400,opt,name=rests_ms,json=restsMs,proto3" json:"rests_ms,omitempty"`             // the longest that a saved checkpoint is yet left to wait, since a drain would slow the job
+	Setback       string                 `protobuf:"bytes,410,opt,name=setback,proto3" json:"setback,omitempty"`                             // that of one of its tasks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1900,6 +1901,13 @@ func (x *DrainStatus) GetRestsMs() int64 {
 		return x.RestsMs
 	}
 	return 0
+}
+
+func (x *DrainStatus) GetSetback() string {
+	if x != nil {
+		return x.Setback
+	}
+	return ""
 }
 
 // Totals count from the start of the epoch.
@@ -2381,7 +2389,7 @@ const file_status_proto_rawDesc = "" +
 	"\again_ms\x18\x03 \x01(\x03R\x06gainMs\x12 \n" +
 	"\fasked_ago_ms\x18\x04 \x01(\x03R\n" +
 	"askedAgoMs\x12\x1c\n" +
-	"\tabandoned\x18\x05 \x01(\bR\tabandoned\"\xa4\x02\n" +
+	"\tabandoned\x18\x05 \x01(\bR\tabandoned\"\xbf\x02\n" +
 	"\vDrainStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2395,7 +2403,8 @@ const file_status_proto_rawDesc = "" +
 	"lastTookMs\x12\x19\n" +
 	"\bstill_ms\x18\b \x01(\x03R\astillMs\x12\"\n" +
 	"\rlast_stall_ms\x18\t \x01(\x03R\vlastStallMs\x12\x1a\n" +
-	"\brests_ms\x18\x90\x03 \x01(\x03R\arestsMs\"\xc6\x02\n" +
+	"\brests_ms\x18\x90\x03 \x01(\x03R\arestsMs\x12\x19\n" +
+	"\asetback\x18\x9a\x03 \x01(\tR\asetback\"\xc6\x02\n" +
 	"\x06Totals\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x04R\x05saved\x12\x18\n" +

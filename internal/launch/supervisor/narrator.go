@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/control/health"
@@ -155,7 +156,7 @@ func (s *supervisor) narrateSaving() {
 func (t *narrator) narrateDraining(now time.Time, status *pb.Status, out *Decision) {
 	problem, durable := status.StoreError, facts.NewestDurable(status)
 	if still := status.Drain.GetStillMs(); problem == "" && still > waits.StillLimit.Milliseconds() {
-		problem = "no byte has moved for " + health.Span(still)
+		problem = strings.TrimSuffix("no byte has moved for "+health.Span(still)+": "+status.Drain.GetSetback(), ": ")
 	}
 	if began, ended := t.draining.update(now, problem != "", durable.GetId()); began {
 		out.say("drain", "no checkpoint is reaching the store: %s. %s", problem, fallback("durable", durable))

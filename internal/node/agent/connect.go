@@ -106,7 +106,7 @@ func mostRetryDelay(nodes int) time.Duration {
 // isRefusal reports whether another try would end as this one has.
 func isRefusal(err error) bool {
 	code := errcode.CodeOf(err)
-	return code == errcode.Invalid || code == errcode.Denied || code == errcode.NoRoom || code == errcode.Unsafe
+	return code == errcode.Invalid || store.Denies(err) || code == errcode.NoRoom || code == errcode.Unsafe
 }
 
 // askUsher is identify for most of a large cluster's agents. The usher has made the checks that come out the same on every node,

@@ -15,23 +15,25 @@ import (
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/tier"
+	"halyard.example/kedge/internal/store"
 )
 
 // task is one pb.Task, from the first orders that list it to the first that do not.
 type task struct {
-	set     *Set
-	order   *pb.Task // the latest
-	cancel  context.CancelFunc
-	reader  *restore.Reader
-	rate    atomic.Int64  // of a drain; 0 is no cap
-	parts   atomic.Uint32 // likewise
-	read    restore.Tally
-	drained atomic.Int64 // of the bundle's bytes
-	stored  atomic.Int64
-	slowed  atomic.Int64 // the ranks, by a drain; a duration
-	keeper  bool         // the node was one when the task began
-	done    bool
-	err     error
+	set      *Set
+	order    *pb.Task // the latest
+	cancel   context.CancelFunc
+	reader   *restore.Reader
+	rate     atomic.Int64  // of a drain; 0 is no cap
+	parts    atomic.Uint32 // likewise
+	read     restore.Tally
+	drained  atomic.Int64 // of the bundle's bytes
+	stored   atomic.Int64
+	slowed   atomic.Int64 // the ranks, by a drain; a duration
+	setbacks store.Setbacks
+	keeper   bool // the node was one when the task began
+	done     bool
+	err      error
 }
 
 // Obey starts the new tasks, and cancels those no longer listed.
@@ -123,6 +125,9 @@ func (t *task) report() *pb.TaskReport {
 	// A task that verifies two tiers counts both, so that the leader sees it move throughout.
 	if report.BytesDone = t.read.Total(); t.order.Kind == pb.Task_DRAIN {
 		report.BytesDone = t.drained.Load()
+	}
+	if err := t.setbacks.Current(); err != nil {
+		report.Setback = board.Text(err)
 	}
 	if t.err != nil {
 		_, lost := errors.AsType[*restore.LostError](t.err)

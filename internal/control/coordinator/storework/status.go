@@ -1,6 +1,7 @@
 package storework
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +29,9 @@ func (w *Work) DrainStatus() *pb.DrainStatus {
 		return s
 	}
 	s.Id, s.StillMs = k.Record.Id, w.term.Since(w.drainMoved).Milliseconds()
+	for _, t := range w.tasks.All() {
+		s.Setback = cmp.Or(s.Setback, t.Setback())
+	}
 	s.BytesDone, s.Bytes = w.DrainedBytes(k)
 	s.BytesPerS = int64(float64(s.BytesDone) / max(w.term.Since(time.UnixMilli(w.cat.Drain.StartedUnixMs)), time.Millisecond).Seconds())
 	return s

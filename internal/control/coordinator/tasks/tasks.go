@@ -33,7 +33,8 @@ type Task struct {
 	started  time.Time
 	moved    time.Time
 	done     int64
-	stored   int64 // what the store has taken for those
+	stored   int64  // what the store has taken for those
+	setback  string // as its node has last reported
 	gateway  uint64
 	requests int
 	orphaned bool
@@ -42,6 +43,9 @@ type Task struct {
 
 // ID is how reports name the task.
 func (t *Task) ID() uint64 { return t.id }
+
+// Setback returns why its node is sending a piece to the store again, or "".
+func (t *Task) Setback() string { return t.setback }
 
 // Started returns when the task was ordered.
 func (t *Task) Started() time.Time { return t.started }
@@ -146,7 +150,7 @@ func (ts *Tasks) watchTask(t *Task) {
 		if r.Id != t.id {
 			continue
 		}
-		if t.stored = r.StoredBytes; r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
+		if t.stored, t.setback = r.StoredBytes, r.Setback; r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
 			t.done, t.moved = r.BytesDone, ts.term.Now()
 			for _, other := range loadOf(t.Node).tasks {
 				if other.mayWaitFor(t) {
@@ -167,7 +171,8 @@ func (ts *Tasks) watchTask(t *Task) {
 	if writing { // a store that buffers the bytes may need longer still, so each try gets twice the time of the last
 		patience += ts.stalled[t.Bundle().Id]
 	}
-	if t.Kind != pb.Task_STAGE && !t.ended && ts.term.Since(t.moved) > patience {
+	// A node that is sending a part again gives up by itself, and to begin anew would only add to the store's load.
+	if t.Kind != pb.Task_STAGE && !t.ended && t.setback == "" && ts.term.Since(t.moved) > patience {
 		if writing {
 			ts.stalled[t.Bundle().Id] += ts.term.Since(t.moved)
 		}
