@@ -158,6 +158,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 
 | Entry | Status |
 |---|---|
+| [Stores without hard links](stores-without-links.md) | Stands |
 | [S3 at scale](s3-at-scale.md) | Stands |
 | [The shared store and its stand-in](store.md) | **Partly.** The directory's rules stand. The test store and its stripes went with [a-test-store-that-speaks-s3](a-test-store-that-speaks-s3.md). |
 | [A store in S3](s3.md) | Stands |

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -43,7 +44,7 @@ func newDirectory(root string) *directory {
 func (d *directory) Properties() Properties {
 	return Properties{
 		Owners: d, Volume: d, ExpectUsed: func() { d.saw("log") }, AtOnce: callsAtOnce,
-		Exclusive: "make a hard link", Otherwise: useAnother,
+		Exclusive: "make a hard link, or another exclusive name", Otherwise: useAnother,
 	}
 }
 
@@ -173,10 +174,11 @@ func (d *directory) Get(ctx context.Context, key string) ([]byte, error) {
 	}
 	var data []byte
 	if err := d.do(ctx, func() error {
-		file, err := d.openToRead(ctx, key)
-		if err == nil {
-			defer file.Close()
-			data, err = readSmall(file)
+		var err error
+		for range staleTries {
+			if data, err = d.readWhole(ctx, key); !errors.Is(err, syscall.ESTALE) {
+				break
+			}
 		}
 		return d.found(key, err)
 	}); err != nil {
@@ -185,7 +187,15 @@ func (d *directory) Get(ctx context.Context, key string) ([]byte, error) {
 	return data, nil
 }
 
-func readSmall(file *vfs.File) ([]byte, error) {
+// An NFS client loses a file that it has open when another node replaces it. The name then leads to the new one.
+const staleTries = 4
+
+func (d *directory) readWhole(ctx context.Context, key string) ([]byte, error) {
+	file, err := d.openToRead(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
 	info, err := file.Stat()
 	if err == nil {
 		err = checkSmall(file.Name(), info.Size())
@@ -206,7 +216,7 @@ func (d *directory) List(ctx context.Context, dir string) ([]string, error) {
 		for _, entry := range entries {
 			if leadsToDir(d.path(dir), entry) {
 				names = append(names, entry.Name()+"/")
-			} else if !IsUnfinished(entry.Name()) {
+			} else if !IsUnfinished(entry.Name()) && !deletedOnNFS.MatchString(entry.Name()) {
 				names = append(names, entry.Name())
 			}
 		}
@@ -220,6 +230,9 @@ func (d *directory) List(ctx context.Context, dir string) ([]string, error) {
 	slices.Sort(names)
 	return names, nil
 }
+
+// deletedOnNFS is the name that an NFS client gives a deleted file, until it is closed.
+var deletedOnNFS = regexp.MustCompile(`^\.nfs[0-9a-f]{24}$`)
 
 // leadsToDir follows a link, as every read does.
 func leadsToDir(parent string, entry fs.DirEntry) bool {
@@ -279,7 +292,9 @@ func removeDir(path string) error {
 		return err
 	}
 	for _, entry := range entries {
-		if IsUnfinished(entry.Name()) {
+		if deletedOnNFS.MatchString(entry.Name()) {
+			_ = vfs.Remove(filepath.Join(path, entry.Name())) // its node may have died; one that is still open goes by itself
+		} else if IsUnfinished(entry.Name()) {
 			if err := ignoreMissing(vfs.Remove(filepath.Join(path, entry.Name()))); err != nil {
 				return err
 			}
@@ -297,6 +312,13 @@ func ignoreMissing(err error) error {
 		return nil
 	}
 	return err
+}
+
+func (d *directory) Touch(ctx context.Context, key string) error {
+	return d.do(ctx, func() error {
+		now := time.Now()
+		return os.Chtimes(d.path(key), now, now)
+	})
 }
 
 func (d *directory) Close() error { return nil }

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"unsafe"
 
-	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/idle"
 	"halyard.example/kedge/internal/base/vfs"
 )
@@ -40,10 +39,10 @@ func (d *directory) write(ctx context.Context, key string, publish publisher, fi
 	return d.writeVia(ctx, "", key, publish, fill)
 }
 
-// create is write by an exclusive link. GlusterFS lets two links to one name succeed if their files
+// create is write to a name that must be new. GlusterFS lets two links to one name succeed if their files
 // are on different bricks. It puts a file called ".NAME.SUFFIX" on the brick of NAME.
 func (d *directory) create(ctx context.Context, key string, fill func(*vfs.File) error) error {
-	return d.writeVia(ctx, "."+filepath.Base(key), key, d.naming(func(_ context.Context, from, to string) error { return link(from, to) }), fill)
+	return d.writeVia(ctx, "."+filepath.Base(key), key, d.naming(claim), fill)
 }
 
 // writeVia begins the temporary file's name with stem.
@@ -249,24 +248,4 @@ func fill(buf []byte, r io.Reader) (n int, err error) {
 		err = nil
 	}
 	return n, err
-}
-
-// link is an exclusive rename, which few shared file systems offer in any other form.
-func link(from, to string) error {
-	err := vfs.Link(from, to)
-	if errors.Is(err, fs.ErrExist) {
-		// NFS reports this of our own link if it had to send the request twice.
-		a, errA := os.Stat(from)
-		b, errB := os.Stat(to)
-		if errA != nil || errB != nil || !os.SameFile(a, b) {
-			return &fs.PathError{Op: "create", Path: to, Err: fs.ErrExist}
-		}
-		return nil
-	}
-	// A BeeGFS client can be set to do this, and the link would lead nowhere once the temporary name is gone.
-	if _, notSymbolic := os.Readlink(to); err == nil && notSymbolic == nil {
-		return errors.Join(errcode.New(errcode.Invalid, "asked for a hard link, the file system made a symbolic link at %s: "+
-			"on BeeGFS, have sysCreateHardlinksAsSymlinks turned off; otherwise %s", to, useAnother), vfs.Remove(to))
-	}
-	return err
 }

@@ -37,6 +37,8 @@ type Owners interface {
 	CheckClosed(ctx context.Context, key string) error
 	// CheckPrivate also fails if another user could change the rest of the store, whose directories it may make.
 	CheckPrivate(ctx context.Context, key string) error
+	// Touch makes key look new to a purge, and cannot undo a change of it.
+	Touch(ctx context.Context, key string) error
 	// CheckWriter fails if key belongs to another user, who could not read what this one writes.
 	CheckWriter(ctx context.Context, key string) error
 }

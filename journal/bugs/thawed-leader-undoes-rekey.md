@@ -8,4 +8,4 @@ Test: `TestAThawedLeaderDoesNotUndoARekey`, in `internal/control/creds`.
 
 **Fix.** No leader writes over a bucket's certificate. If a purge takes it, the leader creates it again within 5 s, or the next agents do from their key.
 
-**What is left.** A directory holds the key itself, which must be kept young. A leader that is frozen at that moment could still write over a key that the user has replaced by hand. The manual has the user stop the agents first. A store call that only touches a file would close that.
+**In a directory.** That holds the key itself, which `kedge rekey` does not replace: the user deletes the file. A frozen leader's hourly rewrite could undo that in the same way, as `TestAThawedLeaderDoesNotBringBackADirectorysKey` showed. The leader now only sets the file's times.

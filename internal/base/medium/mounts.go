@@ -9,6 +9,12 @@ import (
 	"github.com/prometheus/procfs"
 )
 
+// DAOS is the Type of its dfuse.
+const DAOS = "fuse.daos"
+
+// Options returns those of the file system of path, which is as for Type.
+func Options(path string) map[string]string { return mountAbove(path).SuperOptions }
+
 // Type returns the type under which the file system of path is mounted. The path is absolute, and has no links.
 func Type(path string) string { return mountAbove(path).FSType }
 

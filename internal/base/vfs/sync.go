@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Sync syncs a file's bytes, or the names in a directory. The latter is enough
@@ -20,8 +21,8 @@ func Sync(path string) error {
 // SyncName makes the name of a regular file durable, and those of its directories
 // below top. Another writer may have made one of them and not yet synced it.
 func SyncName(path, top string) error {
-	// A file that has been deleted since has no name to keep.
-	if err := syncInode(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// A file that has been deleted or replaced since has no name to keep. NFS calls it stale.
+	if err := syncInode(path); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ESTALE) {
 		return err
 	}
 	for top = filepath.Clean(top); path != top && path != filepath.Dir(path); {

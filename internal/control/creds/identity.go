@@ -79,14 +79,14 @@ func putIdentity(ctx context.Context, s store.Store, der []byte) error {
 	return s.Put(ctx, identityKey, bytes.NewReader(encodeCertificate(der)))
 }
 
-// refresh writes the credentials and the identity anew, so that no purge takes them for old.
-// A certificate is never written over, since a leader that had stood still would so undo a Rekey. If a purge takes it, the key makes another.
-func refresh(ctx context.Context, s store.Store, config *tls.Config, key string, file []byte) error {
+// refresh keeps a purge from taking the credentials and the identity for old. The credentials are never written over, since a
+// leader that had stood still would so bring back a key that has been replaced. If a purge takes a bucket's certificate, the key makes another.
+func refresh(ctx context.Context, s store.Store, config *tls.Config, key string) error {
 	identity, err := Identity(ctx, s, config)
 	if err != nil {
 		return err
 	} else if key == certificateKey {
 		return putIdentity(ctx, s, identity)
 	}
-	return errors.Join(putIdentity(ctx, s, identity), s.Put(ctx, key, bytes.NewReader(file)))
+	return errors.Join(putIdentity(ctx, s, identity), s.Properties().Owners.Touch(ctx, key))
 }

@@ -26,7 +26,7 @@ const (
 
 // Keep is for the leader, until ctx ends. Sites purge old files from the file
 // systems that stores are on, and without this one no command or restarted agent
-// can reach the job. So Keep rewrites it now and then, and puts it back if it goes.
+// can reach the job. So Keep touches it now and then, and puts it back if it goes.
 // It writes only to a store that has own, an entry of the leader's epoch.
 func Keep(ctx context.Context, s store.Store, own *pb.Ledger, config *tls.Config, log *slog.Logger) {
 	vault := vaultOf(s)
@@ -52,7 +52,7 @@ func Keep(ctx context.Context, s store.Store, own *pb.Ledger, config *tls.Config
 			if path := vault.putBack(ctx, config.Certificates[0]); path != "" {
 				log.Warn("the cluster's key had been deleted, and is back", "file", path)
 			}
-			if time.Since(refreshed) > refreshInterval && ledger.Check(ctx, s, own) == nil && refresh(ctx, s, config, key, ours) == nil {
+			if time.Since(refreshed) > refreshInterval && ledger.Check(ctx, s, own) == nil && refresh(ctx, s, config, key) == nil {
 				refreshed = time.Now()
 			}
 		}

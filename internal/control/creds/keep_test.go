@@ -89,3 +89,21 @@ func TestAThawedLeaderDoesNotUndoARekey(t *testing.T) {
 		require.ErrorIs(t, CheckCurrent(t.Context(), old, config), ErrOtherKey)
 	})
 }
+
+func TestAThawedLeaderDoesNotBringBackADirectorysKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, config := fresh(t)
+		thaw := make(chan struct{})
+		go Keep(t.Context(), frozenAtPut{s, thaw}, &pb.Ledger{}, config, slog.New(slog.DiscardHandler))
+		time.Sleep(2 * keepInterval)
+
+		require.NoError(t, s.Delete(t.Context(), Key))
+		_, err := Ensure(t.Context(), s)
+		require.NoError(t, err)
+		close(thaw)
+		synctest.Wait()
+		current, err := Load(t.Context(), s)
+		require.NoError(t, err)
+		require.NotEqual(t, config.Certificates[0].Certificate, current.Certificates[0].Certificate)
+	})
+}

@@ -115,6 +115,9 @@ func (c Config) store(ctx context.Context) []Finding {
 	if err := setup.CheckForSeveralNodes(real); err != nil {
 		found = append(found, fail("store links", err.Error(), fix))
 	}
+	if store.IsPath(real) {
+		found = append(found, mount(medium.Type(real), medium.Options(real))...)
+	}
 	if err := store.Probe(ctx, st); err != nil {
 		return append(found, fail("store write", err.Error(), fix))
 	}
