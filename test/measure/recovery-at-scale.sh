@@ -7,6 +7,7 @@
 #            With "late", two nodes stand still for a moment, so that the leader bears more silence from then on.
 # shellcheck disable=SC1091,SC2154 # like the script tests, it has their library and a directory of its own
 . "$(dirname "$0")/../lib/lib.sh" own-network local
+packages nftables iproute2
 spares=96 working=$((${NODES:-288} - 96))
 build resume-at-scale.c
 cluster up --nodes "$working" --racks $((working / 32)) --spares $spares --plain-store --restore-wait 30s
@@ -28,9 +29,10 @@ power_cut() {
   ss -Htanp | grep -E "pid=($(IFS='|' && echo "$*"))," | awk '{ sub(/.*:/, "", $4); sub(/.*:/, "", $5)
     print "add element ip power", $1 == "LISTEN" ? "ports { " $4 " }" : "pairs { " $5 " . " $4 " }" }'
 }
-# Each fault takes the next rack or a node of it. The leader is left alone.
+# Each fault takes the next rack or a node of it. The lead has gone to a spare by then.
 rack=0 saves=1
 await has_saved 1
+await holds status "int(j['leader'][4:]) >= $working"
 for fault in ${FAULTS:-killed silent killed-rack silent-rack frozen}; do
   if [ "$fault" = late ]; then
     mapfile -t pids < <(processes "node0|node$((working - 1))")
@@ -39,7 +41,7 @@ for fault in ${FAULTS:-killed silent killed-rack silent-rack frozen}; do
   fi
   sleep "10.$RANDOM"
   rack=$((rack + 1))
-  victims=$(ask status "'|'.join(n['hello']['name'] for n in j['nodes'] if n['hello']['domain'] == 'rack$rack' and n['hello']['name'] != j['leader'])")
+  victims=$(ask status "'|'.join(n['hello']['name'] for n in j['nodes'] if n['hello']['domain'] == 'rack$rack')")
   [[ $fault == *-rack ]] || victims=${victims%%|*}
   mapfile -t pids < <(processes "$victims")
   [[ $fault != silent* ]] || power_cut "${pids[@]}" | nft -f -
@@ -53,5 +55,5 @@ for fault in ${FAULTS:-killed silent killed-rack silent-rack frozen}; do
     {s['account']: s['ms'] / 1000 for s in j['runtime']['last_recovery']})"); saved after $(awk -v t="$struck" 'END { printf "%.2f", $1 - t }' saved)" >>figures
 done
 [ ! -e differs ] || wrong "a rank restored other bytes than it saved"
-cat job.log figures
+grep -h '^kedge run:' job.log && cat figures
 right "$(grep -c ' launch [0-9]*:' job.log) launches for $((saves - 1)) faults, with $((working + spares)) agents"
