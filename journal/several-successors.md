@@ -28,7 +28,7 @@ A job that is too early stays out for half the holder's age. To sleep until the 
 
 ## The wait for the lease
 
-After an orderly stop, the next allocation's agents waited for the old lease to lapse. That protects a job which may still run. `kedge run` now marks the lease as ended, once its model has left no strays, its agents have gone, and no voter listens. The claim that follows is the usual one, so it fences as before, and a leader that lives after all overwrites the mark.
+After an orderly stop, the next allocation's agents waited for the old lease to lapse. That protects a job which may still run. `kedge run` now marks the lease as ended, once its model has ended, its agents have gone, and no voter listens. At first the model had to leave no strays; [a lost node no longer counts](campaign.md#the-second-round). The claim that follows is the usual one, so it fences as before, and a leader that lives after all overwrites the mark.
 A vacant claim in the store log was the other way. It costs an epoch, and changes whose turn it is after a hand-over.
 
 From "starting agents" to the launch, on other nodes, three times each: 8.34, 8.33 and 8.31 s with 0.6.0, and 0.26, 0.33 and 0.35 s now.

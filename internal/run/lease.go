@@ -76,3 +76,17 @@ func endLease(ctx context.Context, location, allocation string) {
 		return ledger.EndLease(ctx, st, entry)
 	})
 }
+
+// leaseHasEnded reports whether the last cluster has ended in that way, and none has begun since.
+func leaseHasEnded(ctx context.Context, location string) (ended bool) {
+	_ = withStore(ctx, location, waits.PeekTimeout, func(ctx context.Context, st store.Store) error { // it only saves time
+		entry, err := ledger.Read(ctx, st)
+		if err != nil {
+			return err
+		}
+		lease, err := ledger.ReadLease(ctx, st, entry)
+		ended = err == nil && lease.Ended && operator.Knock(ctx, st) != operator.Listening
+		return err
+	})
+	return ended
+}

@@ -145,7 +145,9 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	} else {
 		result, err = r.conclude(ctx, s, result, err)
 	}
-	orderly = err == nil && r.site.agents != nil && !result.Ousted && !result.Elsewhere && !s.LeavesStrays()
+	// Ranks on nodes that a serving leader has lost hold up no relaunch, and so no allocation either.
+	modelEnded := !s.LeavesStrays() || s.History().Serving
+	orderly = err == nil && r.site.agents != nil && !result.Ousted && !result.Elsewhere && modelEnded
 	return result, err
 }
 

@@ -201,6 +201,13 @@ func (s *site) checkFree(status *pb.Status) error {
 
 // peek returns the status of a cluster that already serves the store, or nil.
 func peek(ctx context.Context, store string) *pb.Status {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		if leaseHasEnded(ctx, store) {
+			cancel()
+		}
+	}()
 	return statusWithin(ctx, store, waits.PeekTimeout)
 }
 
