@@ -52,6 +52,7 @@ type agents struct {
 	running  map[*exec.Cmd]tethered
 	revivals map[string]revival
 	spares   map[string]*reserve // the hosts that an ensemble has given later
+	lost     map[string]bool     // by the last verdict on each host
 	stepped  *stepRevivals       // nil unless sruns start them
 	stopped  bool
 	ran      atomic.Bool // some agent has got as far as to say something
@@ -63,7 +64,7 @@ type revival struct {
 }
 
 func startAgents(c *Config, hosts, argv []string, prepare agentStarter) (*agents, error) {
-	a := &agents{config: c, argv: argv, prepare: prepare, running: map[*exec.Cmd]tethered{}, revivals: map[string]revival{}, spares: map[string]*reserve{}}
+	a := &agents{config: c, argv: argv, prepare: prepare, running: map[*exec.Cmd]tethered{}, revivals: map[string]revival{}, spares: map[string]*reserve{}, lost: map[string]bool{}}
 	for _, host := range hosts {
 		a.revivals[host] = revival{time.Now().Add(waits.JoinWait), waits.FirstRevival}
 	}
@@ -162,6 +163,9 @@ func (a *agents) revive(status *pb.Status, now time.Time) {
 	nodes := facts.ByName(status)
 	var due []string
 	for host, r := range a.revivals {
+		if n := nodes[host]; n != nil {
+			a.lost[host] = !n.Up && n.Verdict == pb.NodeStatus_LOST
+		}
 		switch {
 		case nodes[host].GetUp():
 			a.revivals[host] = revival{wait: waits.FirstRevival}
@@ -227,7 +231,12 @@ func (a *agents) stop() {
 	a.mu.Lock()
 	a.stopped = true
 	a.mu.Unlock()
-	each(func(t tethered) { t.rope.Close() })
+	each(func(t tethered) {
+		// The shell to a silent host would hold the whole allocation for the grace.
+		if t.rope.Close(); len(t.hosts) == 1 && t.step == nil && a.lost[t.hosts[0]] {
+			_ = t.Process.Signal(syscall.SIGTERM)
+		}
+	})
 	term := time.AfterFunc(waits.AgentGrace, func() { each(func(t tethered) { _ = t.Process.Signal(syscall.SIGTERM) }) })
 	defer term.Stop()
 	kill := time.AfterFunc(waits.AgentGrace+waits.TermGrace, func() { each(func(t tethered) { _ = t.Process.Kill() }) })
