@@ -27,7 +27,8 @@ type world struct {
 	t       require.TestingT
 	clock   time.Time
 	state   *pb.Status
-	silent  bool // the leader does not answer
+	silent  bool          // the leader does not answer
+	asleep  time.Duration // for the next observation
 	sent    []os.Signal
 	plan    *Plan // of the job that runs
 	outcome *Result
@@ -82,6 +83,7 @@ func (w *world) step(e *Exit) {
 	}
 	o := Observation{Now: w.clock, Exit: e, Signals: w.sent, RolledBack: w.rolledBack, Probed: w.probed, HandedOver: w.handedOver, NextStart: w.nextStart}
 	w.rolledBack, w.probed, w.handedOver = nil, nil, nil
+	o.Asleep, w.asleep = w.asleep, 0
 	if !w.silent {
 		o.Status = proto.CloneOf(healthtest.Marked(w.state))
 		for _, n := range o.Status.Nodes {
@@ -222,6 +224,26 @@ func TestANodeThatNoLeaderListsIsLost(t *testing.T) {
 	w.step(&Exit{Failure: "killed", Code: -1})
 	w.pass(time.Minute)
 	w.wantOn("n0 n1 n3")
+}
+
+func TestANodeThatANewLeaderHasYetToListIsNotLost(t *testing.T) {
+	w := newWorld(t, 4, Config{Spares: 1})
+	w.state.Nodes, w.state.Regrouping = slices.Delete(w.state.Nodes, 2, 3), true
+	w.pass(time.Minute)
+	require.Zero(t, w.kills, w.log)
+	w.state.Regrouping = false
+	w.pass(time.Second)
+	w.wantOn("n0 n1 n3")
+}
+
+func TestNodesGetTimeToWakeWithASuspendedJob(t *testing.T) {
+	w := newWorld(t, 4, Config{Spares: 1})
+	w.down(0)
+	w.asleep, w.state.Nodes[0].DownForMs = time.Hour, time.Hour.Milliseconds()
+	w.pass(waits.WakeWait / 2)
+	require.Zero(t, w.kills, w.log)
+	w.pass(waits.WakeWait)
+	w.wantOn("n3 n1 n2")
 }
 
 func TestANodeLostBetweenLaunchesIsNamedOnce(t *testing.T) {
