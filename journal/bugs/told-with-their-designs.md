@@ -21,3 +21,4 @@ Models found or foresaw these while they built and tried a new design, so the ac
 | `s3-slowdown-restarts-bundle`, `s3-slowdown-is-told` | Ten seconds of `SlowDown` make a node send its whole bundle again, in silence. | The same |
 | `s3-expired-at-start` | Keys that have expired end a job at its start, though they are waited for later. | The same |
 | `store-without-links` | A file system with no hard links cannot hold a store. | [Stores without hard links](../stores-without-links.md) |
+| `mpirun-through-sshd` | An MPI job on plain hosts does not resume on its spare, or moves other ranks. | [Real stacks](../real-stacks.md) |

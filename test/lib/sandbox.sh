@@ -4,7 +4,7 @@ if [ -z "${INSIDE:-}" ]; then
   [[ $wanted != *" own-mounts "* ]] || namespaces+=(--mount)
   [[ $wanted != *" own-network "* ]] || namespaces+=(--net)
   # No port of a private Slurm or file server is seen from outside, and no daemon outlives the script.
-  [[ $wanted != *slurm* && $wanted != *" netfs "* ]] || namespaces=(--net --uts --mount --pid --fork --kill-child --mount-proc)
+  [[ $wanted != *slurm* && $wanted != *" netfs "* && $wanted != *" pbs "* ]] || namespaces=(--net --uts --mount --pid --fork --kill-child --mount-proc)
   T=$(mktemp -d "${SCRATCH:-/var/tmp}/case.XXXXXX") && chmod 755 "$T" || no_setup "no directory"
   if ((${#namespaces[@]})); then
     trap 'rm -rf --one-file-system "$T"' EXIT
