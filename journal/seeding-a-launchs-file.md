@@ -35,7 +35,7 @@ A model built it, and 97 of 109 related scripts passed. These were found by read
 
 That misses a write over the same bytes with no truncation, and a truncation within the last page. A Fortran `OPEN` with no `POSITION` does either. Then the file has changed and has not grown, which its time shows. `equal-rows-overwrite-seed.sh` has both.
 
-One case is left: the program writes from the start, repeats every saved byte, and adds more, all before its first checkpoint call. So the saved rows must be fewer than one interval's. [A lookout](bugs/equal-rows-outgrow-seed.md) now sees most of that. These were weighed for it, and not built.
+One case is left: the program writes from the start, repeats every saved byte, and adds more, all before its first checkpoint call. So the saved rows must be fewer than one interval's. [A trial](bugs/equal-rows-outgrow-seed.md) now shows that. These were weighed for it, and not built.
 
 | Way | Why not |
 |---|---|

@@ -19,15 +19,27 @@ Script: `test/e2e/outputs/equal-rows-outgrow-seed.sh`. A model found it, as a te
 
 Both changed the launch of right programs on a guess, to help one that does not append. A fix must observe where the unit writes, and not what.
 
-**The fix.** gfortran flushes the first record and ends the file there, so for a while the file is exactly one record long. That is an observation of where the unit writes, and no right program that appends produces it. `client/c/outputs/lookout.c` looks for it in two places.
+**A third attempt: a lookout.** gfortran flushes the first record and ends the file there, so for a while the file is exactly one record long. The commit "outputs: notice a unit that writes a short seed again from its start" looked for that before each flush, and in a thread that inotify woke at each write. This script and `test/e2e/outputs/flushed-equal-rows-outgrow-seed.sh` passed.
 
-| Where | What it sees by itself |
+A model that tested it then wrote a grid of 96 gfortran programs, by position, form, access, flushing and rows. A stream unit never ends its file, quick steps outran the thread, and one right program got a row twice. `test/e2e/outputs/zeros-in-every-kind-of-unit.sh` has five of them.
+
+| Code | Right, of 96 |
 |---|---|
-| Before the binding flushes the unit | A model whose later rows are still in its buffer, as in the script. There is no race. |
-| In a thread that inotify wakes at each write | A model that flushes each row: `test/e2e/outputs/flushed-equal-rows-outgrow-seed.sh`, which failed before, with a text and an unformatted file. |
+| Release 0.6.0, which has no seed | 96 |
+| The seed alone | 47 |
+| With the lookout | 66 |
+| With the trial below, and no lookout | 96 |
 
-If the seed is also unread, all of the file is new, and no relaunch is needed. If the file system records no reads, the launch is made bare, as for a longer seed. A program that has read the file is left as before, since one that trims its last row and writes it again must keep its seed. The three scripts above still pass.
+**The fix: a trial that cannot mislead.** The first two attempts had the right sign, which is rows that repeat, and the wrong answer to it. Now that sign only has the launch repeated once with the seed's first four bytes masked. Its length is the same and the file is there, and the first launch has shown that the program does not read it before its first call. Any write from the start changes the mask, whatever its bytes, and is then treated as a rewrite with other rows always was. If the mask lasts, it is put right at that call, and `NAME.kedge-appends` spares later resumes. `client/c/outputs/trial.c` has it.
 
-These were weighed too. A word in the shared page beyond the file's end is zeroed by a truncation, but also by every writeback. A signal from inotify would look at the very moment of the truncation, but needs a handler in the user's program.
+| Way | Why not |
+|---|---|
+| Mask at once, with no first launch | A program that reads its table back would meet the mask, and might crash. |
+| Try every unit that is opened late | Most Fortran models would pay a relaunch. Rows that have a step or a time cannot come again. |
+| A word in the shared page beyond the file's end | A truncation zeroes it, but so does every writeback. |
 
-**What remains.** A model that flushes a second row before the thread has woken is missed. A model whose seed is one line, and which calls `ENDFILE` before its first row, gets that line twice; the older rule for a touched file already took it for a rewrite if no row followed.
+The first version took the mask for a new first line of the program's, and added it to the output. `equal-rows-lose-old-file.sh` caught that.
+
+**What it costs.** A right program whose saved rows repeat, or are only one or two, pays one relaunch in its life. One that rewrites pays two.
+
+**What remains.** A program that writes three or more unequal rows again exactly, at other steps, and then more, is not tried. Where no reads are recorded, a program with equal rows that reads them meets the mask, and the trial costs a second relaunch, or needs the sign by hand if the program crashes on it.

@@ -110,8 +110,7 @@ static void leave_task(void *survey) {
     struct run_file *b = (struct run_file *)item->text;
     b->open = false;
     if (b->fed && b->t.settled && !kdg_feed_ends(b, 0, why)) kdg_feed_rest(b);
-    kdg_drop_sign(&b->feed), kdg_recall_lookout(b->lookout);
-    free(b->lookout), b->lookout = NULL;
+    kdg_drop_sign(&b->feed);
     if (kdg_leave_run_file(b, s->error)) s->code = KEDGE_ESYSTEM;
   }
   kdg_delete_spent_spares(s);

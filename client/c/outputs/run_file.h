@@ -19,6 +19,7 @@
  *   .kedge-relaunch-HASH     see relay.c
  *   NAME.kedge-anew          the user's word that the output is to begin anew: see versions.c
  *   NAME.kedge-bare          see seed.c
+ *   NAME.kedge-trial         see trial.c, which also has NAME.kedge-appends
  *   NAME.kedge-old/          see former.c
  */
 #ifndef KEDGE_RUN_FILE_H
@@ -53,6 +54,7 @@ struct feed {
   uint64_t sign_value;
   struct timespec modified; /* the program's file, at the restore */
   struct mark seen;      /* the program's file, when it was last measured */
+  bool opened_late;      /* the program did not have it open then */
   bool rewritten;        /* it has been refused for that, which later rows could hide */
   bool running;          /* its note has been made */
   int fd;                /* of that file, while a copy is unfinished */
@@ -122,7 +124,7 @@ struct run_file {
   struct feed feed;
   int64_t seed; /* the length with which the launch's file began, until a second restore; or NO_SEED */
   int shield; /* see shield.c; the program's descriptor through which the name leads, or -1 */
-  struct lookout *lookout; /* see lookout.c; may be NULL */
+  bool on_trial; /* see trial.c */
   int closes; /* see closer.c; -1 unless the rank has yet to show that it writes a file of --output */
   int writers; /* see closer.c; -1 but for rank 0's file of --output, from its restore on */
   struct heard heard; /* by that, since the last survey */
@@ -248,6 +250,9 @@ bool kdg_is_shield_text(const char *target);
 /* seed.c. The first two are for `kedge run`, and the first gives SEEDED if it has made the file. */
 enum { SEEDED = KEDGE_NONE };
 int kdg_seed_launch(const struct run_file *b, bool resumed, char *text);
+bool kdg_has_own_entry(const char *path);
+bool kdg_shows_read(const struct run_file *b, const struct stat *info);
+bool kdg_is_unread(const struct run_file *b, const struct stat *info);
 bool kdg_forget_seed(const struct run_file *b);
 int64_t kdg_seed_bytes(const struct run_file *b);
 int64_t kdg_unused_seed_bytes(const struct run_file *b); /* NO_SEED once a run of this launch has taken the output over */
@@ -258,17 +263,15 @@ bool kdg_set_sign(struct feed *f, int fd);
 void kdg_drop_sign(struct feed *f);
 bool kdg_was_begun_anew(const struct feed *f, const struct stat *info);
 bool kdg_has_only_new_rows(const struct run_file *b, const struct stat *info);
-bool kdg_records_no_reads(const struct run_file *b);
 int kdg_make_bare(const struct run_file *b, char *text); /* gives KEDGE_OK if that would change nothing */
 
-/* lookout.c. Only the I/O thread may post or recall one. */
-enum { SHORT_SEED_BYTES = 4096 };
-void kdg_post_lookout(struct run_file *b, int fd);
-bool kdg_look_out(struct lookout *l, int fd);
-bool kdg_saw_first_record_end_file(const struct run_file *b);
-void kdg_recall_lookout(struct lookout *l);
+/* trial.c */
+int kdg_begin_trial(struct run_file *b, char *text);
+int kdg_suspend_trial(struct run_file *b, char *text);
+int kdg_judge_growth(struct run_file *b, const struct stat *info, char *text);
 
 /* feed.c */
+uint64_t kdg_sum_of_start(const struct run_file *b, int fd, int64_t bytes);
 /* Where the part of a launch's file begins that is worth a cut, if it has `common` bytes of the `saved` ones. */
 int64_t kdg_start_of_news(int64_t common, int64_t saved);
 bool kdg_is_fed_file(const struct run_file *b, const struct stat *info);

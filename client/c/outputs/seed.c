@@ -10,9 +10,9 @@
 #include <inttypes.h>
 #include <sys/mman.h>
 
-enum { SEED_NOTE_BYTES = 24, UNREAD_AGE_S = 3600 };
+enum { SEED_NOTE_BYTES = 24, UNREAD_AGE_S = 3600, SHORT_SEED_BYTES = 4096 };
 
-static bool has_own_entry(const char *path) {
+bool kdg_has_own_entry(const char *path) {
   struct stat info;
   bool found;
   return kdg_look_surely(path, &found, &info) && found && kedge_is_own(&info, path);
@@ -22,20 +22,20 @@ static bool has_own_entry(const char *path) {
 static bool is_bare(const struct run_file *b) {
   char bare[RUN_FILE_PATH_BYTES], text[SEED_NOTE_BYTES] = "";
   if (kedge_read_note_link(kdg_name_beside(b, "bare", bare), text, sizeof text) && !strcmp(text, "retried")) unlink(bare);
-  return has_own_entry(bare);
+  return kdg_has_own_entry(bare);
 }
 
 int64_t kdg_seed_bytes(const struct run_file *b) {
   char text[SEED_NOTE_BYTES];
-  return has_own_entry(b->seed_note) && kedge_read_note_link(b->seed_note, text, sizeof text) ? atoll(text) : NO_SEED;
+  return kdg_has_own_entry(b->seed_note) && kedge_read_note_link(b->seed_note, text, sizeof text) ? atoll(text) : NO_SEED;
 }
 
 /* A run of this launch has taken the output over once it has a note of its feed. */
 int64_t kdg_unused_seed_bytes(const struct run_file *b) {
   char run[RUN_DIGITS + 1], note[RUN_FILE_PATH_BYTES];
   int64_t bytes = kdg_seed_bytes(b);
-  if (bytes == NO_SEED || !has_own_entry(b->aside) || !kdg_linked_run(b, b->aside, run)) return bytes;
-  return has_own_entry(kdg_run_entry(b, run, ".fed", note)) ? NO_SEED : bytes;
+  if (bytes == NO_SEED || !kdg_has_own_entry(b->aside) || !kdg_linked_run(b, b->aside, run)) return bytes;
+  return kdg_has_own_entry(kdg_run_entry(b, run, ".fed", note)) ? NO_SEED : bytes;
 }
 
 bool kdg_forget_seed(const struct run_file *b) { return !unlink(b->seed_note) || errno == ENOENT; }
@@ -43,9 +43,9 @@ bool kdg_forget_seed(const struct run_file *b) { return !unlink(b->seed_note) ||
 /* Gives -1 if there is none, or if the user has said to begin the output anew. */
 static int open_spare(const struct run_file *b, struct stat *info) {
   char run[RUN_DIGITS + 1], path[RUN_FILE_PATH_BYTES];
-  if (has_own_entry(kdg_name_beside(b, "anew", path))) return -1;
+  if (kdg_has_own_entry(kdg_name_beside(b, "anew", path))) return -1;
   int fd = kdg_linked_run(b, b->aside, run) ? kedge_open_note(kdg_run_entry(b, run, ".spare", path), O_RDONLY) : -1;
-  if (fd < 0 && has_own_entry(kdg_name_left_spare(b, path))) fd = kedge_open_note(path, O_RDONLY);
+  if (fd < 0 && kdg_has_own_entry(kdg_name_left_spare(b, path))) fd = kedge_open_note(path, O_RDONLY);
   if (fd >= 0 && fstat(fd, info)) kdg_close(&fd);
   return fd;
 }
@@ -110,7 +110,7 @@ static bool may_change_file(const struct run_file *b) {
 }
 
 /* The spare can be of a later checkpoint than the one that is restored, or after a rollback of other work. Only what differs is copied. */
-int kdg_match_feed(struct run_file *b, char *text) {
+static int match_feed(struct run_file *b, char *text) {
   const int64_t bytes = b->feed.skipped, saved = b->feed.base;
   if (!b->fed || !b->t.live || !saved || (bytes ? bytes != b->seed : is_bare(b)) || !may_change_file(b)) return KEDGE_OK;
   int own = open(b->file, O_RDONLY | O_CLOEXEC), fd = own < 0 ? -1 : open_to_match(b, own);
@@ -122,6 +122,12 @@ int kdg_match_feed(struct run_file *b, char *text) {
     code = kdg_output_error(text, "fill", b->name);
   kdg_close(&own), kdg_close(&fd);
   return code || matches ? code : kdg_restart_feed(b, text);
+}
+
+int kdg_match_feed(struct run_file *b, char *text) {
+  int code = kdg_suspend_trial(b, text);
+  if (!code) code = match_feed(b, text);
+  return code || !b->fed || !b->t.live ? code : kdg_begin_trial(b, text);
 }
 
 /* Through a pipe, since to touch a page past a file's end would kill the program. */
@@ -163,21 +169,15 @@ bool kdg_was_begun_anew(const struct feed *f, const struct stat *info) {
   return (touched && info->st_size == f->skipped && f->skipped == f->base) || was_cut(f, f->sign);
 }
 
-static bool shows_read(const struct run_file *b, const struct stat *info) {
+bool kdg_shows_read(const struct run_file *b, const struct stat *info) {
   struct stat note;
   return lstat(b->seed_note, &note) || info->st_atime > note.st_mtime - UNREAD_AGE_S;
 }
 
-/* It follows is_unread, whose own read such a file system has not recorded either. */
-bool kdg_records_no_reads(const struct run_file *b) {
-  struct stat info;
-  return !fstat(b->feed.fd, &info) && !shows_read(b, &info);
-}
-
 /* Kedge then reads the seed itself, since some file systems record no reads. */
-static bool is_unread(const struct run_file *b, const struct stat *info) {
+bool kdg_is_unread(const struct run_file *b, const struct stat *info) {
   struct stat now;
-  if (shows_read(b, info)) return false;
+  if (kdg_shows_read(b, info)) return false;
   int fd = open(b->place, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   bool recorded = fd >= 0 && read(fd, &(char){0}, 1) >= 0 && !fstat(fd, &now) && now.st_atime > info->st_atime;
   kdg_close(&fd);
@@ -199,7 +199,7 @@ static bool has_new_first_line(const struct run_file *b) {
 bool kdg_has_only_new_rows(const struct run_file *b, const struct stat *info) {
   const struct feed *f = &b->feed;
   if (!f->first_sign || f->taken != f->skipped || b->heard.other_write) return false;
-  return (was_cut(f, f->first_sign) || kdg_saw_first_record_end_file(b) || has_new_first_line(b)) && is_unread(b, info);
+  return (was_cut(f, f->first_sign) || (!b->on_trial && has_new_first_line(b))) && kdg_is_unread(b, info);
 }
 
 /* Its first rows cannot be told from saved ones that it has copied, so this launch saves nothing. */

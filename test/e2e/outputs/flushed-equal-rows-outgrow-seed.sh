@@ -24,17 +24,12 @@ program gauge
     write (11) 0.0
     flush (10)
     flush (11)
-    call execute_command_line('sh ../step \$PPID')
   end do
   do while (kedge_saving(k, step - 1, ierr, KEDGE_REQUIRED)); end do
   if (ierr < 0) error stop kedge_error(k)
   call kedge_close(k, ierr)
 end program
 END
-# A step lasts until Kedge's threads have had their turn.
-cat >../step <<'SH'
-while cat /proc/$1/task/*/stat 2>/dev/null | grep -q '(kedge-lookout) [RD]'; do sleep 0.02; done
-SH
 build "$T/model.f90"
 run_flags+=(--ranks 1 --output rain.txt --output rain.bin)
 run -- ../model first || no_setup "the first run"
