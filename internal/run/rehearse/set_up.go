@@ -26,6 +26,9 @@ func (t *take) readSetUps() (s setUps) {
 	for _, line := range lines(t.setUpsFile()) {
 		launch, rest, _ := strings.Cut(line, " ")
 		way, note, _ := strings.Cut(rest, " ")
+		if way == "" { // there is no file, or several nodes' appends have met
+			continue
+		}
 		s.any, s.again = true, s.again || launch != "1" && launch != "2"
 		s.recalled, s.computed = s.recalled || way == "recalled", s.computed || way == "computed" && launch != "1"
 		if s.why == "" || strings.Contains(s.why, "another rank") {
