@@ -8,4 +8,6 @@ These scripts in `test/e2e/set-up` guard it:
 - `never-stale`: another key on one rank, another binary, other arguments, and a set-up that depends on the restored step.
 - `script-with-several-inputs`: one model on two inputs, with the same arguments and key.
 - `dropped`: a second crash, a rollback, and `kedge relaunch`.
+- `each-language-recalls`: Fortran, Python and Go lose a node.
+- `losing-costs-only-time`: a cap that is too small, a state that grows into the room, and a power cut.
 - `rehearsal-recalls`: the three verdicts of a rehearsal.

@@ -3,7 +3,7 @@ need local
 build weights.c
 export T
 
-# begin NAME [FLAG...]: makes that directory the current one, with a cluster of four nodes, one of them a spare.
+# begin NAME [FLAG...]: makes that directory the current one, with a cluster of four nodes and a spare.
 begin() {
   D=$T/$1; C=$D/k S=$D/k/store
   mkdir "$D" && cd "$D" || no_setup "no directory"

@@ -42,7 +42,10 @@ func (k *Rank) Begin(ctx context.Context, setUp snapshot.SetUp, computing bool) 
 	s.Lock()
 	defer s.Unlock()
 	k.Leave()
-	if setUp.Launch < s.stamp {
+	if setUp.Launch < s.stamp { // or the last `kedge run` had a clock that was ahead, and then the other ranks need this vote
+		k.of = pb.MemoKey{Launch: setUp.Launch, Run: k.run, Ordinal: setUp.Ordinal, Size: k.size}
+		k.vote(false)
+		k.of = pb.MemoKey{}
 		return nil, none("a later launch has begun")
 	}
 	k.enter(setUp)
@@ -138,18 +141,15 @@ func (k *Rank) awaitFetch(ctx context.Context, n name) {
 // vote replaces the node's vote, since reports share it.
 func (k *Rank) vote(verified bool) {
 	s := k.shelf
-	if k.of.Launch == s.stamp {
-		old := s.votes[k.of]
-		next := &pb.MemoVote{Of: k.of.Set(), Set: k.offered.Set(), Verified: old.GetVerified(), Lacking: old.GetLacking()}
-		if differs := old != nil && old.Set.Key() != k.offered; !verified || differs {
-			next.Lacking = true
-		} else {
-			next.Verified++
-		}
-		s.votes[k.of] = next
-		s.Notify()
+	old := s.votes[k.of]
+	next := &pb.MemoVote{Of: k.of.Set(), Set: k.offered.Set(), Verified: old.GetVerified(), Lacking: old.GetLacking()}
+	if differs := old != nil && old.Set.Key() != k.offered; !verified || differs {
+		next.Lacking = true
+	} else {
+		next.Verified++
 	}
-	k.offered = pb.MemoKey{}
+	s.votes[k.of], k.offered = next, pb.MemoKey{}
+	s.Notify()
 }
 
 func (k *Rank) verdict() *pb.MemoVerdict {

@@ -5,6 +5,7 @@
  *   HOLD       a step after whose save it waits while the file "hold" exists. It makes "held-LAUNCH-RANK", and rank 0 crashes if "crash" appears
  *   DATED      the set-up follows the restore, and depends on the step: "step" says nothing of that, and "key" has the step's tens in its key
  *              With "unused" it follows the restore, and does not depend on the step
+ *   STATE_KB   the size of more state, which it protects only once no file "small" exists
  *   FORGETFUL  the set-up has a result that it does not name */
 #include <kedge.h>
 #include <stdio.h>
@@ -66,6 +67,9 @@ int main(void) {
   check(kedge_open(&k, NULL));
   if (!*text("DATED")) set_up(text("KEY"), 0, 0);
   check(kedge_protect(k, "state", state, sizeof state));
+  while (!access("small", F_OK)) usleep(20000);
+  size_t ballast = (size_t)number("STATE_KB", 0) * 1024;
+  if (ballast) check(kedge_protect(k, "ballast", calloc(1, ballast), ballast));
   check(kedge_restore(k, &info));
   snprintf(key, sizeof key, "%lld", (long long)info.step / 10);
   if (!strcmp(text("DATED"), "step")) set_up("", 0, info.step);

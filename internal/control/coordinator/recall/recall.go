@@ -143,15 +143,13 @@ func (re *Recaller) checkOneRun() {
 	}
 }
 
-// verdicts counts the votes of the latest launch, even of nodes that have since gone down.
+// verdicts counts the votes, even of nodes that have since gone down. A node lists only those since its latest launch began.
 func (re *Recaller) verdicts() (verdicts []*pb.MemoVerdict) {
 	totals := map[pb.MemoKey]*pb.MemoVote{}
 	for _, n := range re.fleet.All() {
 		for _, vote := range notesOf(n).report.GetVotes() {
 			of := vote.Of.Key()
-			if of.Launch != re.launch {
-				continue
-			} else if totals[of] == nil {
+			if totals[of] == nil {
 				totals[of] = &pb.MemoVote{Set: vote.Set}
 			}
 			total := totals[of]
