@@ -47,6 +47,7 @@ func (m *memoFile) Grow(int64) (*os.File, error) {
 func relauncher(t *testing.T) (string, func() *client.Client) {
 	dir := t.TempDir()
 	agent, socket, launch := &memoFile{path: filepath.Join(dir, "memo")}, filepath.Join(dir, "socket"), 0
+	t.Setenv("KEDGE_INPUT", "test")
 	served := make(chan error)
 	go func() {
 		served <- snapshot.Serve(t.Context(), snapshot.Config{Socket: socket, Store: dir, StoreStamp: new(atomic.Uint64), Log: slog.New(slog.DiscardHandler)}, agent)

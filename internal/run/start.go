@@ -32,7 +32,7 @@ import (
 const hostfileVariable = "KEDGE_HOSTFILE"
 
 func (s *site) launch(p supervisor.Plan) (*process.Job, error) {
-	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, fmt.Sprint("KEDGE_LAUNCH=", p.Number), p.Memo.Env()}, s.Env)
+	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, fmt.Sprint("KEDGE_LAUNCH=", p.Number), p.Memo.Env(), programsEnv(s.Command)}, s.Env)
 	// A script may have many steps, and each must be a run of its own, as it is by Slurm's IDs.
 	if s.launcher != mpi.Script || !s.inSlurm() {
 		env = append(env, "KEDGE_RUN="+p.Run)

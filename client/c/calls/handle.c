@@ -45,6 +45,7 @@ static void free_handle(kedge_t *k) {
   kdg_free_files(k->files);
   kdg_free_regions(k->regions);
   free_fields(k->fields);
+  if (k->memos) kdg_free_items(&k->memos->code.summed);
   free(k->memos);
   free(k->progress);
   free(k->session);

@@ -25,11 +25,12 @@ static int begin_set_up(kedge_t *k, const char *key, unsigned flags) {
   *m->note = 0;
   describe_state(k, flags, state);
   bool wanted = m->stamps.launch && m->begun < MOST_SET_UPS;
-  char *purpose = wanted ? kdg_purpose(k, key, state) : NULL;
+  const char *why_not = m->stamps.launch ? "a run can have 16 at most" : "that needs `kedge run`";
+  char *purpose = wanted ? kdg_purpose(k, key, state, &why_not) : NULL;
   int code = wanted ? kdg_recall(k, purpose) : KEDGE_NONE;
   if (code == KEDGE_NONE) {
     m->computed = true, m->maker = m->stamps.launch;
-    if (!wanted) snprintf(m->note, sizeof m->note, "the set-up is not remembered: %s", m->stamps.launch ? "a run can have 16 at most" : "that needs `kedge run`");
+    if ((m->barred = !purpose)) snprintf(m->note, sizeof m->note, "the set-up is not remembered: %s", why_not);
     kdg_begin_draft(k, purpose);
   }
   free(purpose);
@@ -42,7 +43,7 @@ static int begin_set_up(kedge_t *k, const char *key, unsigned flags) {
 int kdg_end_set_up(kedge_t *k) {
   struct fields *f = k->fields;
   if (f->turn == REMEMBERING) kdg_end_draft(k, !f->failure);
-  kdg_note_set_up(f->turn == RECALLING, k->memos->note);
+  kdg_note_set_up(f->turn == RECALLING ? "recalled" : k->memos->barred ? "barred" : "computed", k->memos->note);
   kdg_end_recall(k);
   int code = f->failure ? kdg_fail_loop(k, KEDGE_OK) : kdg_fail(k, KEDGE_OK, "%s", k->memos->note);
   f->turn = NO_TURN, f->failure = KEDGE_OK;

@@ -65,6 +65,7 @@ void kdg_begin_draft(kedge_t *k, const char *purpose) {
 
 void kdg_end_draft(kedge_t *k, bool keep) {
   struct draft *d = &k->memos->draft;
+  if (keep && !d->given_up) kdg_list_later_code(k);
   if (keep && !d->given_up) {
     kdg_add_to_sum(&d->sum, d->buffer, d->waiting);
     struct memo_end end = {k->memos->stamps.launch, kdg_end_sum(&d->sum)};

@@ -1,7 +1,8 @@
 /* A memo: the fields that one rank has had Kedge remember of one set-up. It is never stored, so its layout may change freely.
  *
  * It is a list of records, each a header, a name, a description and the field's bytes. The first has no name, and its
- * bytes say what the memo was made for. A memo_end follows the last. */
+ * bytes say what the memo was made for. Any other with no name has the path and the mark of a file of code.
+ * A memo_end follows the last. */
 #ifndef KEDGE_MEMO_H
 #define KEDGE_MEMO_H
 
@@ -28,10 +29,24 @@ struct recalled {
   uint64_t bytes;
 };
 
+/* What was loaded when the first set-up began. */
+struct code {
+  bool known;
+  uint64_t sum;
+  struct items summed; /* by path */
+  struct timespec since;
+};
+
+struct file_mark {
+  int64_t bytes, mtime_ns;
+};
+
 struct memos {
+  struct code code;
   struct stamps stamps;
   uint32_t begun;    /* set-ups */
   bool computed;     /* one of them was */
+  bool barred;       /* the last that was could not be remembered, whatever the room */
   uint64_t maker;    /* the launch that computed the last of them */
   struct items list; /* the fields of the one that is under way */
   struct draft draft;
@@ -53,7 +68,12 @@ struct memo_end {
 /* purpose.c */
 struct stamps kdg_read_stamps(void);
 /* Returns all that a memo must have been made for, for the caller to free, or NULL. */
-char *kdg_purpose(const kedge_t *k, const char *key, const char *state);
+char *kdg_purpose(kedge_t *k, const char *key, const char *state, const char **why_not);
+
+/* code.c */
+void kdg_sum_code(kedge_t *k);
+void kdg_list_later_code(kedge_t *k); /* in the draft */
+bool kdg_mark_code(const char *path, struct file_mark *mark);
 
 /* draft.c. A failure gives the memo up, and leaves a note. */
 void kdg_begin_draft(kedge_t *k, const char *purpose);

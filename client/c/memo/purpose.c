@@ -1,10 +1,7 @@
 /* What a memo was made for. A rank recalls one only if it would have written just the same. */
 #include "memo.h"
 
-#include <elf.h>
 #include <inttypes.h>
-#include <link.h>
-#include <sys/auxv.h>
 
 struct stamps kdg_read_stamps(void) {
   const char *text = kdg_env("KEDGE_MEMO");
@@ -13,54 +10,48 @@ struct stamps kdg_read_stamps(void) {
   return valid && s.floor && s.floor <= s.launch && s.launch <= INT64_MAX ? s : (struct stamps){0};
 }
 
-/* Returns 0 if the segment has no build ID. */
-static uint64_t sum_build_id(const char *at, const ElfW(Phdr) *segment) {
-  uint64_t unit = segment->p_align == 8 ? 8 : 4;
-  for (const char *end = at + segment->p_filesz; at + sizeof(ElfW(Nhdr)) <= end;) {
-    ElfW(Nhdr) note;
-    memcpy(&note, at, sizeof note);
-    const char *id = at + kdg_up(sizeof note + note.n_namesz, unit);
-    if (id + note.n_descsz > end) break;
-    if (note.n_type == NT_GNU_BUILD_ID && note.n_namesz == 4 && !memcmp(at + sizeof note, "GNU", 4)) return kdg_sum(0, id, note.n_descsz) | 1;
-    at = id + kdg_up(note.n_descsz, unit);
+/* Returns the process's arguments, each with a line's end after it, for the caller to free, or NULL. */
+static char *read_arguments(void) {
+  char *text = NULL;
+  size_t bytes = 0;
+  FILE *from = fopen("/proc/self/cmdline", "re"), *to = open_memstream(&text, &bytes);
+  for (int letter; from && to && (letter = getc(from)) != EOF;) putc(letter ? letter : '\n', to);
+  bool whole = from && !ferror(from);
+  if (from) fclose(from);
+  if (to && !fclose(to) && whole) return text;
+  return free(text), NULL;
+}
+
+/* Whether the command of `kedge run` names this very program: see internal/run/programs.go. A #! line adds up to two words. */
+static bool is_in_command(const char *arguments) {
+  const char *programs = kdg_env("KEDGE_PROGRAMS"), *word = arguments;
+  for (int skipped = 0; programs && *word && skipped <= 2; skipped++) {
+    size_t length = strcspn(word, "\n");
+    const char *slash = memrchr(word, '/', length);
+    char hash[SUM_DIGITS + 1];
+    snprintf(hash, sizeof hash, "%016" PRIx64, kdg_hash(0, slash ? slash + 1 : word));
+    if (strstr(programs, hash)) return true;
+    word += length + (word[length] != 0);
   }
-  return 0;
-}
-
-/* It goes by what is loaded, since a file may have been replaced since then, and a node's own copy of it has another time. */
-static int add_object(struct dl_phdr_info *object, size_t size, void *total) {
-  (void)size;
-  uint64_t id = 0, contents = 0;
-  const ElfW(Phdr) *end = object->dlpi_phdr + object->dlpi_phnum;
-  if ((uintptr_t)object->dlpi_phdr - getauxval(AT_SYSINFO_EHDR) < kdg_page()) return 0; /* the kernel's own */
-  for (const ElfW(Phdr) *s = object->dlpi_phdr; !id && s < end; s++)
-    if (s->p_type == PT_NOTE) id = sum_build_id(kdg_pointer(object->dlpi_addr + s->p_vaddr), s);
-  for (const ElfW(Phdr) *s = object->dlpi_phdr; !id && s < end; s++)
-    if (s->p_type == PT_LOAD && (s->p_flags & (PF_R | PF_W)) == PF_R) contents = kdg_sum(contents, kdg_pointer(object->dlpi_addr + s->p_vaddr), s->p_filesz);
-  *(uint64_t *)total += id + contents; /* in any order */
-  return 0;
-}
-
-/* Returns false if they cannot be read. */
-static bool sum_arguments(uint64_t *sum) {
-  char piece[4096];
-  ssize_t got = -1;
-  int fd = open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC);
-  while (fd >= 0 && (got = read(fd, piece, sizeof piece)) > 0) *sum = kdg_sum(*sum + (uint64_t)got, piece, (uint64_t)got);
-  kdg_close(&fd);
-  return !got;
+  return false;
 }
 
 /* The maker of the set-up before is part of it, since this one's results may rest on that one's. */
-char *kdg_purpose(const kedge_t *k, const char *key, const char *state) {
+char *kdg_purpose(kedge_t *k, const char *key, const char *state, const char **why_not) {
   const struct memos *m = k->memos;
-  uint64_t program = 0, arguments = 0;
-  char directory[PATH_MAX], *purpose;
-  if (!sum_arguments(&arguments) || !getcwd(directory, sizeof directory)) return NULL;
-  dl_iterate_phdr(add_object, &program);
-  int bytes = asprintf(&purpose,
-                       "launch %" PRIu64 "\njob %s\nrank %d of %d\norder %" PRIu32 " after %" PRIu64 "\nprogram %" PRIx64 "\narguments %" PRIx64
-                       "\ndirectory %" PRIx64 "\nstate %s\nkey %s",
-                       m->stamps.floor, k->job, k->rank, k->size, m->begun, m->maker, program, arguments, kdg_hash(0, directory), state, key);
-  return bytes < 0 ? NULL : purpose;
+  const char *input = kdg_env("KEDGE_INPUT");
+  char directory[PATH_MAX], *purpose = NULL, *arguments = read_arguments();
+  *why_not = "the program's code, arguments or directory cannot be read";
+  if (!m->begun) kdg_sum_code(k);
+  bool known = arguments && m->code.known && getcwd(directory, sizeof directory);
+  if (known && !input && !is_in_command(arguments))
+    *why_not = "a script has started the program, and may give it another input at each launch; have it name the input in KEDGE_INPUT";
+  else if (known && asprintf(&purpose,
+                             "launch %" PRIu64 "\njob %s\nrank %d of %d\norder %" PRIu32 " after %" PRIu64 "\nprogram %" PRIx64 "\narguments %" PRIx64
+                             "\ndirectory %" PRIx64 "\ninput %" PRIx64 "\nstate %s\nkey %s",
+                             m->stamps.floor, k->job, k->rank, k->size, m->begun, m->maker, m->code.sum, kdg_hash(0, arguments), kdg_hash(0, directory),
+                             kdg_hash(0, input), state, key) < 0)
+    purpose = NULL;
+  free(arguments);
+  return purpose;
 }

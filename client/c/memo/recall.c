@@ -23,6 +23,9 @@ static const char *list_records(kedge_t *k, uint64_t bytes, const char *purpose,
     memcpy(&r, m->recalled.base + at, sizeof r);
     const char *name = m->recalled.base + at + sizeof r, *text = name + r.name_bytes, *data = text + r.text_bytes;
     if (!at && strcmp(purpose, data)) return name_difference(purpose, data, why);
+    struct file_mark now;
+    if (at && !*name && !(kdg_mark_code(text, &now) && !memcmp(&now, data, sizeof now)))
+      return snprintf(why, REASON_BYTES, "it was made with another %.200s", text), why;
     at = (uint64_t)(data - m->recalled.base) + r.bytes;
     if (!*name) continue;
     struct item *field = kdg_add(&m->list, name);
@@ -60,7 +63,7 @@ void kdg_end_recall(kedge_t *k) {
 static int vote_on_memo(kedge_t *k, int fd, const char *purpose) {
   char why[REASON_BYTES];
   struct memo_end end = {0};
-  const char *flaw = purpose ? verify_memo(k, fd, purpose, &end, why) : "the program's arguments or directory cannot be read";
+  const char *flaw = purpose ? verify_memo(k, fd, purpose, &end, why) : "nothing shows what it would be for";
   if (flaw) note_lack(k, flaw);
   struct message m = {.kind = MEMO, .arg = {MEMO_VOTE, !flaw}};
   int code = kdg_ask(k, &m, NULL, kdg_after(k->required_timeout));

@@ -45,9 +45,9 @@ unsigned kdg_rehearse(kedge_t *k, void flush(void)) {
 }
 
 /* Tells the rehearsal how a set-up has gone, in one line for each rank. */
-void kdg_note_set_up(bool recalled, const char *note) {
+void kdg_note_set_up(const char *way, const char *note) {
   const char *path = kdg_env("KEDGE_REHEARSAL_SET_UPS");
   int fd = path ? open(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600) : -1;
-  if (fd >= 0) dprintf(fd, "%s %s %s\n", kdg_env("KEDGE_LAUNCH") ? kdg_env("KEDGE_LAUNCH") : "1", recalled ? "recalled" : "computed", note);
+  if (fd >= 0) dprintf(fd, "%s %s %s\n", kdg_env("KEDGE_LAUNCH") ? kdg_env("KEDGE_LAUNCH") : "1", way, note);
   kdg_close(&fd);
 }

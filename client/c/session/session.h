@@ -68,7 +68,7 @@ unsigned kdg_rehearse(kedge_t *k, void flush(void));
 bool kdg_must_feign(const kedge_t *k);
 bool kdg_has_feigned(const kedge_t *k);
 void kdg_end_feint(const kedge_t *k);
-void kdg_note_set_up(bool recalled, const char *note);
+void kdg_note_set_up(const char *way, const char *note);
 
 #pragma GCC visibility pop
 #endif

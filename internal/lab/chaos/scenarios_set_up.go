@@ -104,7 +104,7 @@ func startSettingUp(r *runner) *exec.Cmd {
 	r.must(err)
 	defer log.Close()
 	rank := fmt.Sprintf(`[ $KEDGE_RANK != 0 ] || (until [ -e "$2/crash.$KEDGE_RUN" ]; do sleep 0.05; done; kill -9 $$) &
-exec "$0" chaos rank --history "$1" --rank $KEDGE_RANK --size $KEDGE_SIZE --set-ups "$2" --bytes %d --mode copy --pace %v --steps -1`,
+KEDGE_INPUT=table exec "$0" chaos rank --history "$1" --rank $KEDGE_RANK --size $KEDGE_SIZE --set-ups "$2" --bytes %d --mode copy --pace %v --steps -1`,
 		r.bytes, r.pace)
 	launcher := exec.CommandContext(r.watching, r.cluster.Binary(), "run", "--dir", r.Dir, "--ranks", fmt.Sprint(setUpRanks), "--spares", fmt.Sprint(len(r.nodes)-setUpRanks/2),
 		"--", "sh", "-c", rank, r.cluster.Binary(), historyPath(r.Dir), r.Dir)

@@ -144,6 +144,14 @@ func Launched(command []string) []string {
 	return l.Programs(command[1:])[0].Command
 }
 
+// AllLaunched is Launched for each program of a launcher.
+func AllLaunched(command []string) (all [][]string) {
+	for _, program := range syntaxOf(command[0]).Programs(command[1:]) {
+		all = append(all, program.Command)
+	}
+	return all
+}
+
 // Uncounted returns a job's command without its launcher's number of ranks, so that --ranks can give another.
 func Uncounted(command []string) ([]string, error) {
 	if Ranks(command) == 0 {

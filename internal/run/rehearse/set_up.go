@@ -19,7 +19,7 @@ func (t *take) setUpsFile() string { return t.dir + ".set-ups" }
 type setUps struct {
 	any, recalled, computed bool // the first counts the first launch too
 	again                   bool // there was more than one relaunch
-	why                     string
+	why, barred             string
 }
 
 func (t *take) readSetUps() (s setUps) {
@@ -27,6 +27,10 @@ func (t *take) readSetUps() (s setUps) {
 		launch, rest, _ := strings.Cut(line, " ")
 		way, note, _ := strings.Cut(rest, " ")
 		if way == "" { // there is no file, or several nodes' appends have met
+			continue
+		}
+		if way == "barred" { // it is never recalled
+			s.barred = note
 			continue
 		}
 		s.any, s.again = true, s.again || launch != "1" && launch != "2"
@@ -51,6 +55,9 @@ func (r *rehearsal) crashAtCue(ctx context.Context, v venue, t *take, l leg, cue
 
 // tryRecall crashes a job that has a set-up, and returns no error if its relaunch recalls that and agrees with the unbroken run.
 func (r *rehearsal) tryRecall(ctx context.Context, whole, killed leg) error {
+	if why := r.unbroken.setUps.barred; why != "" {
+		r.Say(why)
+	}
 	if !r.unbroken.setUps.any {
 		return nil
 	}

@@ -294,7 +294,7 @@ func awaitCue(ctx context.Context, cued func() bool, exited <-chan struct{}) boo
 }
 
 // inherited are the variables of Kedge's that a rehearsal passes on. The others may lead to the real job.
-var inherited = regexp.MustCompile(`^KEDGE_(JOB|SNAPSHOT|HUGE_PAGES|MAX_STALL|REQUIRED_TIMEOUT|LIBRARY|LOOP_IS_DISK)=`)
+var inherited = regexp.MustCompile(`^KEDGE_(JOB|INPUT|SNAPSHOT|HUGE_PAGES|MAX_STALL|REQUIRED_TIMEOUT|LIBRARY|LOOP_IS_DISK)=`)
 
 func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
 	job, ranks := r.Command, r.Ranks

@@ -6,8 +6,8 @@ outlasts_a_node() { held 1; spread "$1"; echo 2 >input; cluster kill node1; held
 fortran() { build mesh.f90 mesh; begin fortran; launch "$T/mesh"; outlasts_a_node 2; finish; cluster down; }
 python() {
   begin python; cp "$HERE/mesh.py" .; echo "BIAS = 0" >tuning.py
-  OPENBLAS_NUM_THREADS=1 launch python3 mesh.py; outlasts_a_node 1
-  echo "BIAS = 5" >tuning.py; touch crash; held 3; all 3 "computed 7"
+  OPENBLAS_NUM_THREADS=1 launch ./mesh.py; outlasts_a_node 1
+  echo "BIAS = 2 + 3" >tuning.py; touch crash; held 3; all 3 "computed 7"
   finish; cluster down
 }
 digest() { grep -o '"digest":"[0-9a-f]*"' "$@"; }

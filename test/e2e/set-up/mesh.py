@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """A set-up whose values are of several kinds."""
 
 import os
@@ -5,7 +6,6 @@ from pathlib import Path
 
 import kedge
 import numpy
-import tuning
 
 way = "recalled"
 
@@ -17,6 +17,8 @@ def values(number):
 
 def compute():
     global way
+    import tuning
+
     way = "computed"
     return values(int(Path("input").read_text()) + tuning.BIAS)
 

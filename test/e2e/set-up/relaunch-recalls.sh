@@ -2,6 +2,7 @@
 # A job's set-up is computed once. A rank crashes, and then a node is lost. Its input has changed meanwhile, which shows any rank that computes.
 # Right: all ranks of both relaunches recall what the first had, the spare's too, and the result is that of an unbroken run.
 . "$(dirname "$0")/../../lib/lib.sh" set-up
+export KEDGE_INPUT=one
 
 unbroken() { begin unbroken; launch "$T/model"; finish; all 1 "computed 1"; cluster down; }
 broken() {

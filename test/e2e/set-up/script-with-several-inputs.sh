@@ -2,6 +2,7 @@
 # A script runs one model on two inputs in turn, with the same arguments and key. A fault comes during the second, or between the two.
 # On its relaunch the script repeats the first, or skips it. Right: no program ever gets the set-up of the other input.
 . "$(dirname "$0")/../../lib/lib.sh" set-up
+export KEDGE_INPUT=both # which is false, so that only the order of the programs shows anything
 cat >script.sh <<'M'
 set -e
 for input in 1 2; do
