@@ -52,7 +52,7 @@ func relauncher(t *testing.T) (string, func() *client.Client) {
 	go func() {
 		served <- snapshot.Serve(t.Context(), snapshot.Config{Socket: socket, Store: dir, StoreStamp: new(atomic.Uint64), Log: slog.New(slog.DiscardHandler)}, agent)
 	}()
-	t.Cleanup(func() { <-served })
+	t.Cleanup(func() { t.Log("the agent has ended:", <-served) })
 	return agent.path, func() *client.Client {
 		launch++
 		t.Setenv("KEDGE_MEMO", fmt.Sprint(launch, ":1"))
