@@ -2,7 +2,8 @@
 need slurm slowfs
 slow_store 0 1
 mkdir "$T/job"; cd "$T/job"; new_store
-sed 's/1 << 18/1 << 21/' "$PROGRAMS/slurm-stepper.c" >stepper.c; build ./stepper.c job/stepper
+# Each rank has 16 MiB that do not compress.
+sed 's/1 << 18/1 << 21/; s/= rank \* WORDS + i/= (rank * WORDS + i) * 0x9E3779B97F4A7C15u/' "$PROGRAMS/slurm-stepper.c" >stepper.c; build ./stepper.c job/stepper
 export KEDGE_STORE=$S KEDGE_AGENT_MEMORY=512MiB KEDGE_AGENT_STORE_SLOTS=1 SLURM_MPI_TYPE=none
 start_slurm 6
 
