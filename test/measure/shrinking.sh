@@ -25,7 +25,7 @@ END
 chmod +x shell
 "$K" run --store "$S" --shell "$T/job/shell" --agent "${AGENT:-}" --agent-log agents --hosts "$(seq -s, -f n%g 0 $((nodes - 1)))" \
   --shrink "${SHRINK:-always}" -- ./model 9 3 >log 2>&1 &
-[ -z "${HURRY:-}" ] || { within 600 grep -q 'go after' log; touch "$T/fast"; }
+[ -z "${HURRY:-}" ] || { within 600 grep -qs 'go after' log; touch "$T/fast"; }
 wait $! || wrong "$(cat log)"
 [ -z "${VERBOSE:-}" ] || cat log
 python3 - "$nodes" "$mib" "$mbit" <<'END'

@@ -212,7 +212,7 @@ func (r *Reader) pass(ctx context.Context, t *try, o *Order, origins []*origin) 
 			if from.slow != nil { // the next pass is the holders' own
 				stop()
 			} else if len(origins) > 1 && !from.failed.Load() {
-				time.AfterFunc(stragglerGrace, stop)
+				time.AfterFunc(max(stragglerGrace, r.Grace), stop)
 			}
 			return err
 		})

@@ -11,6 +11,9 @@ import (
 	"halyard.example/kedge/internal/node/restore"
 )
 
+// keepersGrace is long, since a keeper's own link is what holds its chunks up. To ask another holder for one would send it twice.
+const keepersGrace = time.Second
+
 // fetch ends with a whole, verified copy, which is synced if the node has a disk. A node that has
 // replaced another makes it from the shards that it has just restored, and so fetches them only once.
 func (t *task) fetch(ctx context.Context) (err error) {
@@ -48,6 +51,7 @@ func (t *task) fetch(ctx context.Context) (err error) {
 	}
 	if r.Workers = t.set.Sched.Width(x.Bytes()); t.keeper { // its fetches share all of its cores
 		r.Workers = max(r.Workers, min(runtime.GOMAXPROCS(0)/sizing.KeeperFetches, t.set.Sched.Need(x.Bytes()).Workers()))
+		r.Grace = keepersGrace
 	}
 	err = r.Read(ctx, &restore.Order{Refs: x.Refs(), Sealed: func(ref bundle.Ref, chunk bundle.Sealed) error {
 		return in.Copy(ctx, x, ref, chunk)

@@ -3,6 +3,7 @@ package keepers
 import (
 	"time"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -51,12 +52,15 @@ const longestDrain = 30 * 24 * time.Hour
 // drainRate returns the checkpoints' bytes that the store takes in a second, or 0.
 func (ke *Keepers) drainRate() float64 {
 	drain := ke.work.DrainStatus()
-	sampled := ke.term.Since(time.UnixMilli(ke.cat.Drain.StartedUnixMs)) >= sampleBeats*ke.fleet.Pace().Heartbeat
+	age := ke.term.Since(time.UnixMilli(ke.cat.Drain.StartedUnixMs))
+	sampled := age >= sampleBeats*ke.fleet.Pace().Heartbeat
 	switch took := drain.LastTookMs - drain.LastStallMs; {
 	case sampled && drain.BytesPerS > 0:
 		return float64(drain.BytesPerS)
 	case took > 0:
 		return 1000 * float64(drain.Bytes) / float64(took)
+	case sampled: // no stream has ended its first write, so the rate is at most this
+		return float64(max(1, drain.SlotsBusy)) * sizing.LeastWindow / age.Seconds()
 	}
 	return 0
 }
