@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
-	"halyard.example/kedge/internal/control/coordinator/collect"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/repair"
 	"halyard.example/kedge/internal/format/pb"
@@ -41,29 +40,11 @@ func (h *Handover) stepDonors() {
 	}
 	h.proofs.Close()
 	h.tell("the job no longer needs allocation " + strings.Join(h.cat.Next.Handover.Donors, ", "))
-	h.collector.Review()
-	for _, n := range h.fleet.Heard() {
-		if n.Donor() {
-			h.freeDisk(n, h.dismiss(n.Session()))
-			h.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
-			h.copies.Caches.Take(n, nil)
-			h.tasks.Orphan(n)
-		}
-	}
-	repair.EndNeedless(h.tasks, h.copies)
+	donors := slices.DeleteFunc(slices.Clone(h.fleet.Heard()), func(n *fleet.Node) bool { return !n.Donor() })
+	repair.TakeLeave(donors, h.dismiss, h.tasks, h.copies, h.collector)
 	h.fleet.DismissOutsiders()
 	h.term.Log(&pb.Entry{Op: &pb.Entry_ReleaseDonors{ReleaseDonors: true}})
 	h.term.StepAgain()
-}
-
-// freeDisk lets other jobs have the room of a donor's copies. It will never hear that they have become durable.
-func (h *Handover) freeDisk(n *fleet.Node, farewell *pb.Down) {
-	farewell.Orders = &pb.Orders{}
-	for _, holding := range n.Up().Report.GetHoldings() {
-		if leave, ok := h.collector.Dispensable(collect.Donated{Holding: holding}); ok {
-			leave.Order(farewell)
-		}
-	}
 }
 
 // resumed reports whether the job runs here, and a relaunch would not have to read the store.

@@ -8,8 +8,8 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
-	"halyard.example/kedge/internal/control/coordinator/collect"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/repair"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -145,20 +145,7 @@ func (ke *Keepers) awaitsCopies(k *pb.Checkpoint) bool {
 
 func (ke *Keepers) release() {
 	leavers := ke.fleet.Keepers.Leavers()
-	ke.collector.Review()
-	for _, n := range leavers {
-		// Other jobs may have the room of its copies. It will never hear that they have become durable.
-		farewell := ke.dismiss(n.Session())
-		farewell.Orders = &pb.Orders{}
-		for _, holding := range n.Up().Report.GetHoldings() {
-			if leave, ok := ke.collector.Dispensable(collect.Donated{Holding: holding}); ok {
-				leave.Order(farewell)
-			}
-		}
-		ke.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
-		ke.copies.Caches.Take(n, nil)
-		ke.tasks.Orphan(n)
-	}
+	repair.TakeLeave(leavers, ke.dismiss, ke.tasks, ke.copies, ke.collector)
 	ke.fleet.Keepers.DismissLeavers()
 	released := proto.CloneOf(ke.cat.Keepers)
 	released.Released = ke.cat.Version
