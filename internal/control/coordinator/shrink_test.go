@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -73,10 +74,11 @@ func (m *machine) work() {
 		up.Report.Tasks = nil
 		tasks := m.sent[up.Hello.Name].GetOrders().GetTasks()
 		unfinished := func(t *pb.Task) bool { return t.Kind == pb.Task_FETCH && m.moved[t.Id] < halyardBundle }
-		fetches := float64(len(slices.DeleteFunc(slices.Clone(tasks), func(t *pb.Task) bool { return !unfinished(t) })))
+		running := slices.DeleteFunc(slices.Clone(tasks), func(t *pb.Task) bool { return !unfinished(t) })
+		running = running[:min(len(running), sizing.KeeperFetches)]
 		for _, t := range tasks {
-			if unfinished(t) {
-				if m.moved[t.Id] += m.link / fetches; m.moved[t.Id] >= halyardBundle {
+			if slices.Contains(running, t) {
+				if m.moved[t.Id] += m.link / float64(len(running)); m.moved[t.Id] >= halyardBundle {
 					up.Report.Holdings = append(up.Report.Holdings, m.holdings[t.Source.Bundle.Id])
 				}
 			} else if t.Kind == pb.Task_DRAIN {

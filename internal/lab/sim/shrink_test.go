@@ -265,6 +265,12 @@ func (e *ending) checkKeepers(l *leader, chosen *pb.Keepers) {
 			w.violate("nodes were let go, though checkpoint %d (pinned: %v) is neither durable nor in two domains of keepers", f.id, f.pinned)
 		}
 	}
+	inRack := map[string]int{}
+	for _, name := range chosen.Names {
+		if inRack[w.node(name).domain]++; 2*inRack[w.node(name).domain] > len(chosen.Names) {
+			w.violate("nodes were let go, though one rack has most of the keepers")
+		}
+	}
 	if slices.ContainsFunc(l.voters, func(v *pb.Voter) bool { return !slices.Contains(chosen.Names, v.Name) }) {
 		w.violate("nodes were let go, though one of them votes")
 	}

@@ -50,8 +50,11 @@ func (ke *Keepers) gather() {
 	}
 }
 
+// aheadFetches wait on each keeper. Bundles of one size all end together, and its link would idle until the next orders came.
+const aheadFetches = 2
+
 func (ke *Keepers) hasTurn(n *fleet.Node) bool {
-	return ke.tasks.Rested(n, pb.Task_FETCH, sizing.KeeperFetches)
+	return ke.tasks.Rested(n, pb.Task_FETCH, sizing.KeeperFetches+aheadFetches)
 }
 
 // lacksCopyOn reports whether what was planned still helps. A keeper that was away may have brought a copy back.
