@@ -38,7 +38,7 @@ func TestAColdReadHidesBehindALongStartUp(t *testing.T) {
 func TestKeepersCostWhatTheirNodeHoursAddUpTo(t *testing.T) {
 	c := large()
 	c.Allocation, c.Relaunch, c.NodeFailure, c.Queue = 12*time.Hour, time.Minute, 0, 33*time.Hour
-	const drain, copying = 2048.0, 2 * 2048 * 8.0 // seconds, and node-seconds of a link for two copies
+	const drain, copying = 2048.0, 2 * 2 * 2048 * 8.0 // seconds, and node-seconds of a link for two copies of two checkpoints
 	perChange := func(r *Report) (standing, keepers float64) {
 		return r.Lost.Allocations / 100 * r.NodeHours * 3600 / 2048 / (r.Allocations - 1), r.KeeperNodeHours * 3600 / (r.Allocations - 1)
 	}
@@ -49,7 +49,7 @@ func TestKeepersCostWhatTheirNodeHoursAddUpTo(t *testing.T) {
 	require.InEpsilon(t, 16+gather+drain+1, standing, 0.01, "the save, the gathering, the cold read and the copy into the ranks")
 	require.InEpsilon(t, 256*(drain-gather), keepers, 0.01)
 
-	c.Change, gather = KeeperJob, 2*copying/256
+	c.Change, gather = KeeperJob, copying/256
 	standby := 300 + 1.5*(drain-gather)
 	standing, keepers = perChange(simulated(t, c))
 	require.InEpsilon(t, 16+gather+drain+1, standing, 0.01)

@@ -25,12 +25,10 @@ func (c Config) hasKeepers() bool {
 // margin is the seconds that `kedge run` keeps in hand before a deadline.
 func (c Config) margin() float64 { return min(waits.MaxMargin, c.Allocation/10).Seconds() }
 
-// ending describes the end of an allocation as the service sees it. An allocation that shrinks gathers only its newest
-// checkpoint, and a small job is handed every kept one.
+// ending describes the end of an allocation as the service sees it. Keepers gather every kept checkpoint.
 func (c Config) ending() placement.Ending {
-	e := placement.Ending{Nodes: c.Nodes, Bytes: int64(float64(c.Nodes) * c.copyBytes()), Copies: c.Copies, Rate: c.copyBytes() / c.fetchTime(), Drain: duration(c.drainTime())}
+	e := placement.Ending{Nodes: c.Nodes, Bytes: int64(float64(c.Nodes*c.Keep) * c.copyBytes()), Copies: c.Copies, Rate: c.copyBytes() / c.fetchTime(), Drain: duration(c.drainTime())}
 	if c.Change == KeeperJob {
-		e.Bytes *= int64(c.Keep)
 		e.Apart, e.Standby = true, duration(1.5*(c.durableAfter()+c.margin()))+waits.KeepersAhead(duration(c.margin()))
 	}
 	return e
