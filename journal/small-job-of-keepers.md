@@ -34,6 +34,7 @@ The keepers could have recorded the finish themselves. But then the job's script
 - Once the job was ceded, the keepers' agents left the lobby one by one, and the old leader then called the rest too few. Their launcher could have ended at that word. The simulation found it in seed 65.
 - Keepers that only just had the room were accepted, and refused after the job had stopped. Room is no longer judged anew from the stop on.
 - Keepers were first refused whenever they had less than 1.5 drains left. A stall of the store in the last minutes would then have stopped the job and barred its only way out. Any that outlast the job now count.
+- Keepers on nodes that the job had used before never got the room that they had announced. Copies from earlier allocations stay until an epoch has begun a run and saved, and keepers do neither. The long fault scenario stood still in its twentieth round, on full disks. A cession now says whether the old epoch had saved. If so, it has named all that is kept, and keepers drop the rest as that epoch would have. To subtract those copies from the announced room was the other way. It deletes nothing, but a partition for small jobs would have been full after a few allocations.
 - One bug was older than keepers. In a new allocation of tight diskless nodes, a first save that went through the store and was cut off by a relaunch left copies that nothing accounted for, and no restore had room again. A run that began in this epoch can have no record elsewhere, so its copies now go.
 
 ## Flags that do not apply

@@ -132,6 +132,6 @@ func Cede(ctx context.Context, st store.Store, own uint64, cession *pb.Cession) 
 	return vacate(ctx, st, own, 0, func(claim *pb.Ledger) {
 		passTo(claim, cession.To)
 		claim.Handover.Newest, claim.Handover.Kept = max(claim.Handover.Newest, cession.Newest), cession.Kept
-		claim.Handover.Unasked = false
+		claim.Handover.Unasked, claim.Handover.Saved = false, cession.Saved
 	})
 }

@@ -652,8 +652,9 @@ func (x *HalfDrained) GetFound() []bool {
 type Cession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Newest        uint64                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"` // these two as in Handover
+	Newest        uint64                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"` // these three as in Handover
 	Kept          []uint64               `protobuf:"varint,3,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	Saved         bool                   `protobuf:"varint,520,opt,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +708,13 @@ func (x *Cession) GetKept() []uint64 {
 		return x.Kept
 	}
 	return nil
+}
+
+func (x *Cession) GetSaved() bool {
+	if x != nil {
+		return x.Saved
+	}
+	return false
 }
 
 type Absence struct {
@@ -2499,11 +2507,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"J\n" +
 	"\vHalfDrained\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x14\n" +
-	"\x05found\x18\x02 \x03(\bR\x05found\"E\n" +
+	"\x05found\x18\x02 \x03(\bR\x05found\"\\\n" +
 	"\aCession\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x04R\x06newest\x12\x12\n" +
-	"\x04kept\x18\x03 \x03(\x04R\x04kept\"Y\n" +
+	"\x04kept\x18\x03 \x03(\x04R\x04kept\x12\x15\n" +
+	"\x05saved\x18\x88\x04 \x01(\bR\x05saved\"Y\n" +
 	"\aAbsence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\"\n" +

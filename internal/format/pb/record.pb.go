@@ -2348,6 +2348,7 @@ type Handover struct {
 	Newest        uint64                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"`    // the last checkpoint that was saved before the job was handed over, or may have been
 	Kept          []uint64               `protobuf:"varint,3,rep,packed,name=kept,proto3" json:"kept,omitempty"` // those that only nodes have
 	Unasked       bool                   `protobuf:"varint,4,opt,name=unasked,proto3" json:"unasked,omitempty"`  // the epoch's allocation was not given the job, but claimed it from one that was silent
+	Saved         bool                   `protobuf:"varint,520,opt,name=saved,proto3" json:"saved,omitempty"`    // the epoch that gave it away had saved, so no checkpoint is kept that it did not know of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2406,6 +2407,13 @@ func (x *Handover) GetKept() []uint64 {
 func (x *Handover) GetUnasked() bool {
 	if x != nil {
 		return x.Unasked
+	}
+	return false
+}
+
+func (x *Handover) GetSaved() bool {
+	if x != nil {
+		return x.Saved
 	}
 	return false
 }
@@ -2760,12 +2768,13 @@ const file_record_proto_rawDesc = "" +
 	"\asettled\x18\x01 \x03(\x04R\asettled\x12\x1a\n" +
 	"\brollback\x18\x02 \x01(\x04R\brollback\x12\x1d\n" +
 	"\n" +
-	"later_runs\x18\x03 \x03(\tR\tlaterRuns\"h\n" +
+	"later_runs\x18\x03 \x03(\tR\tlaterRuns\"\x7f\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06donors\x18\x01 \x03(\tR\x06donors\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x04R\x06newest\x12\x12\n" +
 	"\x04kept\x18\x03 \x03(\x04R\x04kept\x12\x18\n" +
-	"\aunasked\x18\x04 \x01(\bR\aunasked\"\xe4\x01\n" +
+	"\aunasked\x18\x04 \x01(\bR\aunasked\x12\x15\n" +
+	"\x05saved\x18\x88\x04 \x01(\bR\x05saved\"\xe4\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x1c\n" +

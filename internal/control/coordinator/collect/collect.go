@@ -37,6 +37,7 @@ type Collector struct {
 	toldLonger bool // that the store's rule is longer
 
 	inDoubt     bool              // no copy is dropped that is not accounted for
+	toldAll     bool              // see wasToldAll
 	collected   map[call]bool     // by this leader, of earlier runs or before the epoch had saved
 	expired     map[uint64]bool   // the bundles that the nodes then had of earlier epochs' ones
 	secure      map[call]bool     // as of the last Review
@@ -119,7 +120,8 @@ func (co *Collector) Step() {
 	co.copies.KeepOnly(local, co.lackedByStore())
 	co.gate.makeWay()
 	co.gate.followSqueezes()
-	co.inDoubt, co.missingPins, co.mayBePins = co.fleet.RecordsMayBeAway(), co.cat.MissingPins(), co.cat.History().PinsUnknown()
+	co.toldAll = co.wasToldAll()
+	co.inDoubt, co.missingPins, co.mayBePins = co.fleet.RecordsMayBeAway() && !co.toldAll, co.cat.MissingPins(), co.cat.History().PinsUnknown()
 	if run := co.cat.Run; run != nil && run.Origin == run.Number && !co.cat.HasSaved {
 		co.begunHere[run.Id] = true
 	}
@@ -169,7 +171,7 @@ func (co *Collector) garbage(h *pb.Holding) bool {
 		return co.confirmer.RunConfirmed() // until then, a later epoch may be saving the very run that this one has ended
 	}
 	// Until a run has begun, a late node may yet bring a record that names the copy.
-	if co.cat.Run == nil && co.cat.Released == 0 || co.mayBePin(h) || co.runs.IsReported(h.Run) {
+	if co.cat.Run == nil && co.cat.Released == 0 && !co.toldAll || co.mayBePin(h) || co.runs.IsReported(h.Run) {
 		return false
 	}
 	if co.cat.Run != nil && co.confirmer.RunConfirmed() && co.copies.CommittedBundle(h.Bundle) != nil { // it is no stray

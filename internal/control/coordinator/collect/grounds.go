@@ -12,7 +12,7 @@ type Grounds struct {
 	lasting map[call]bool
 	thinned call
 
-	behind, inDoubt, mayBePins, anyRun, runConfirmed bool
+	behind, inDoubt, toldAll, mayBePins, anyRun, runConfirmed bool
 
 	released                                                                      uint64
 	missingPins, strayRuns, vanishedRuns, damaged, collected, lacking, callsNoted int
@@ -27,7 +27,7 @@ func (co *Collector) Review() Grounds {
 		local: co.copies.LocalSet(), secure: co.secure, lasting: co.lasting, thinned: co.thinned,
 		behind: co.fleet.Behind(), inDoubt: co.inDoubt, mayBePins: co.mayBePins, anyRun: co.cat.Run != nil, runConfirmed: co.confirmer.RunConfirmed(), released: co.cat.Released,
 		missingPins: len(co.missingPins), vanishedRuns: co.runs.Vanished(), damaged: co.copies.CountDamaged(), collected: len(co.collected), lacking: co.copies.CountLacking(),
-		callsNoted: co.callsNoted,
+		callsNoted: co.callsNoted, toldAll: co.toldAll,
 	}
 	for _, due := range co.strays {
 		if co.term.Now().After(due) {

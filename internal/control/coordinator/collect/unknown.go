@@ -15,6 +15,13 @@ import (
 const unknownWayOn = "bring the absent nodes back, spread the ranks over more nodes, " +
 	"or give those copies up with a `kedge rollback` to the newest checkpoint, while the agents run"
 
+// wasToldAll reports whether keepers know of every checkpoint that an epoch which had saved knew of. That takes the place of a run
+// and a save of their own, which never come. Their disks would otherwise stay full of what earlier allocations have left there.
+func (co *Collector) wasToldAll() bool {
+	h := co.cat.Next.Handover
+	return co.fleet.Keepers.Only() && h.GetSaved() && !h.Unasked && co.fleet.Gathered() && !co.cat.History().LacksHanded()
+}
+
 // accountedFor reports whether a copy is known to be of no checkpoint that this epoch has yet to hear of.
 func (co *Collector) accountedFor(h *pb.Holding) bool {
 	if run := co.cat.Run; run != nil && run.Id == h.Run && run.Origin == run.Number {

@@ -38,7 +38,7 @@ func (h *Handover) Cede(command *pb.Command) func() (done bool, err error) {
 		} else if !flushed {
 			return false, nil
 		}
-		cession := &pb.Cession{To: command.To, Kept: h.cat.History().OnNodesOnly()}
+		cession := &pb.Cession{To: command.To, Kept: h.cat.History().OnNodesOnly(), Saved: h.cat.HasSaved}
 		if candidates := h.cat.Candidates(); len(candidates) > 0 {
 			cession.Newest = candidates[0].Record.Id
 		}
