@@ -89,7 +89,7 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.DurationVar(&c.Interval, "interval", c.Interval, "work between checkpoints")
 	flags.DurationVar(&c.Allocation, "allocation-time", 0, "the length of an allocation (default: the run fits in one)")
 	flags.Var(&c.Change, "change", "how the job gets to its next allocation: by a drain from all nodes or from keepers, or as with kedge run --chain or --same-nodes")
-	flags.IntVar(&c.Keepers, "keepers", 0, "the nodes that drain, with --change shrink or keeper-job (default best)")
+	flags.IntVar(&c.Keepers, "keepers", 0, "the nodes that drain, if --change has keepers (default best)")
 	flags.Var((*units.Size)(&c.KeeperRoom), "keeper-room", "the disk of one of those, or its memory if it has none (default enough)")
 	flags.DurationVar(&c.Queue, "queue", 0, "the wait for each allocation")
 	flags.DurationVar(&c.Overhead, "allocation-overhead", c.Overhead, "the time in each that goes to starting and ending the agents")

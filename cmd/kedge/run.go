@@ -109,6 +109,9 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.BoolVar(&o.TakeOver, "take-over", false, "if the job runs on other nodes, have them hand it over, from node to node")
 	f.IntVar(&o.KeeperJob.Nodes, "keeper-job", 0, "with --chain: submit a job of this many nodes, which drains the last checkpoint in this one's place")
 	f.DurationVar(&o.KeeperJob.Ahead, "keeper-ahead", 0, "how long before this job would have to drain the --keeper-job is submitted (default: 5m at most)")
+	// This saves the node-hours of keepers that stand by, which are 0.4 to 1.3% of all. It is off since the job then gets 1.5 drains less out of
+	// each wait in the queue. Turn it on if the queue is short. See journal/small-job-of-keepers.md.
+	f.BoolVar(&o.KeeperJob.AtOnce, "keeper-at-once", false, "stop as soon as the --keeper-job has started; this costs fewer node-hours, and more waits in the queue")
 	f.StringVar(&o.keeperOptions, "keeper-sbatch", "", "options of sbatch for the --keeper-job, quoted as one word, such as its partition")
 	f.BoolVar(&o.AsKeepers, "as-keepers", false, "run no command: take the job's last checkpoint at its stop, or now with --take-over, and drain it")
 	f.StringVar(&o.nextAt, "next-at", "", "with --as-keepers: when the job's next allocation is expected, as for --deadline (default: ask Slurm)")

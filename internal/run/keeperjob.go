@@ -29,6 +29,7 @@ import (
 type KeeperJob struct {
 	Nodes   int           // 0: none is submitted
 	Ahead   time.Duration // as in supervisor.Config
+	AtOnce  bool          // the job stops for it, and does not compute to its limit
 	Options []string      // of sbatch
 }
 
@@ -44,8 +45,8 @@ func checkKeepers(c *Config) error {
 		return errcode.New(errcode.Invalid, "--next-at needs --as-keepers")
 	case job.Nodes != 0 && !c.Chain, job.Nodes < 0, job.Nodes == 1:
 		return errcode.New(errcode.Invalid, "--keeper-job needs --chain, and takes 2 nodes or more; `kedge plan --change keeper-job` says how many")
-	case job.Ahead < 0, job.Nodes == 0 && job.Ahead > 0, job.Nodes == 0 && len(job.Options) > 0:
-		return errcode.New(errcode.Invalid, "--keeper-ahead and --keeper-sbatch need --keeper-job, and the first cannot be negative")
+	case job.Ahead < 0, job.Nodes == 0 && (job.Ahead > 0 || job.AtOnce || len(job.Options) > 0):
+		return errcode.New(errcode.Invalid, "--keeper-ahead, --keeper-at-once and --keeper-sbatch need --keeper-job, and the first cannot be negative")
 	}
 	return nil
 }
@@ -173,7 +174,8 @@ func expectedStart(r *runner) time.Time {
 // callKeepers submits the small job. Without one, this allocation ends as any other does.
 func (c *chain) callKeepers(lasting time.Duration) {
 	r := c.runner
-	command := []string{r.Kedge, "run", "--as-keepers", "--store", r.Store, "--agent", shellquote.Join(r.AgentFlags...), "--notify", r.Notify, "--node-wait", r.NodeWait.String()}
+	command := []string{r.Kedge, "run", "--as-keepers", "--store", r.Store, "--agent", shellquote.Join(r.AgentFlags...), "--notify", r.Notify, "--node-wait", r.NodeWait.String(),
+		fmt.Sprint("--take-over=", r.KeeperJob.AtOnce)}
 	id, err := c.SubmitKeepers(c.acting, patience(&r.Config, nil), slurm.KeeperJob{Nodes: r.KeeperJob.Nodes, Lasting: lasting, Options: r.KeeperJob.Options, Command: shellquote.Join(command...)})
 	if err != nil && c.acting.Err() == nil {
 		c.say("no keepers could be submitted, so this job will drain by itself: " + err.Error())

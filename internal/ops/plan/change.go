@@ -6,6 +6,7 @@ import (
 
 	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // Change is how a job gets from one allocation to the next. It is the value of a flag.
@@ -18,6 +19,8 @@ const (
 	Shrink Change = "shrink"
 	// KeeperJob leaves it to a small job, as with `kedge run --keeper-job`. That is taken to start when it is submitted.
 	KeeperJob Change = "keeper-job"
+	// KeepersAtOnce is KeeperJob for a job that stops as soon as they are there, as with --keeper-at-once.
+	KeepersAtOnce Change = "keeper-at-once"
 	// HandOver goes from node to node, as with `kedge run --chain`. The successor is taken to start when it is asked for.
 	HandOver Change = "hand-over"
 	// SameNodes leaves the checkpoint on the nodes' disks.
@@ -25,14 +28,14 @@ const (
 )
 
 // Type implements pflag.Value.
-func (Change) Type() string { return "drain|shrink|keeper-job|hand-over|same-nodes" }
+func (Change) Type() string { return "drain|shrink|keeper-job|keeper-at-once|hand-over|same-nodes" }
 
 func (c Change) String() string { return string(c) }
 
 // Set implements pflag.Value.
 func (c *Change) Set(text string) error {
-	if !slices.Contains([]Change{Drain, Shrink, KeeperJob, HandOver, SameNodes}, Change(text)) {
-		return errors.New("give drain, shrink, keeper-job, hand-over or same-nodes")
+	if !slices.Contains([]Change{Drain, Shrink, KeeperJob, KeepersAtOnce, HandOver, SameNodes}, Change(text)) {
+		return errors.New("give drain, shrink, keeper-job, keeper-at-once, hand-over or same-nodes")
 	}
 	*c = Change(text)
 	return nil
@@ -53,6 +56,8 @@ func (c Config) stopAfter() float64 {
 		return last
 	case KeeperJob:
 		return last - min(lead, c.keepersLead())
+	case KeepersAtOnce:
+		return last - lead - waits.KeepersAhead(duration(c.margin())).Seconds()
 	case HandOver: // a chain asks for its successor a tenth of the allocation before it would have to drain
 		return last - lead - c.Allocation.Seconds()/10
 	default:

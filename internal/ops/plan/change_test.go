@@ -59,6 +59,10 @@ func TestKeepersCostWhatTheirNodeHoursAddUpTo(t *testing.T) {
 	standing, keepers = perChange(simulated(t, c))
 	require.InEpsilon(t, 16+gather+64+1, standing, 0.01, "the next job reads the keepers")
 	require.InEpsilon(t, 256*(standby+gather+300+2*64), keepers, 0.01)
+
+	c.Change = KeepersAtOnce
+	_, keepers = perChange(simulated(t, c))
+	require.InEpsilon(t, 256*(gather+300+2*64), keepers, 0.01)
 }
 
 func TestTheAdvisedKeepersAreTheCheapestThatHaveTheRoom(t *testing.T) {

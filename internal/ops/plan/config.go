@@ -24,7 +24,7 @@ type Config struct {
 	Interval        time.Duration
 	Allocation      time.Duration // 0: the run fits in one
 	Change          Change
-	Keepers         int           // with Shrink or KeeperJob; 0: the best number
+	Keepers         int           // if Change has some; 0: the best number
 	KeeperRoom      int64         // of one; 0: enough
 	Queue           time.Duration // before each allocation
 	Overhead        time.Duration // of each allocation, in which its agents start and end
@@ -92,8 +92,8 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--change same-nodes needs the nodes' disks, so leave out --diskless")
 	case c.Remembered < 0 || c.Remembered > c.SetUp:
 		return errcode.New(errcode.Invalid, "--remembered is a part of --set-up, so it must be from 0 to %v", c.SetUp)
-	case c.Keepers != 0 && (c.Change != Shrink && c.Change != KeeperJob || c.Keepers < c.Copies || c.Keepers > c.Nodes):
-		return errcode.New(errcode.Invalid, "--keepers needs --change shrink or keeper-job, and must be from --copies to --nodes")
+	case c.Keepers != 0 && (!c.Change.byKeepers() || c.Keepers < c.Copies || c.Keepers > c.Nodes):
+		return errcode.New(errcode.Invalid, "--keepers needs a --change that has some, and must be from --copies to --nodes")
 	case c.hasKeepers() && c.KeeperRoom != 0 && c.keeperRoom() > c.KeeperRoom:
 		return errcode.New(errcode.Invalid, "each of %d keepers would need %v, which is more than --keeper-room", c.keepers(), units.Size(c.keeperRoom()))
 	case c.Memory != 0 && !c.Diskless:

@@ -17,9 +17,13 @@ func duration(seconds float64) time.Duration {
 	return time.Duration(min(seconds, 1e9) * float64(time.Second))
 }
 
+func (c Change) bySmallJob() bool { return c == KeeperJob || c == KeepersAtOnce }
+
+func (c Change) byKeepers() bool { return c == Shrink || c.bySmallJob() }
+
 // hasKeepers reports whether the last drain of an allocation is from keepers. A save that waits for the store leaves them nothing.
 func (c Config) hasKeepers() bool {
-	return (c.Change == Shrink || c.Change == KeeperJob) && c.durableAfter() > 0
+	return c.Change.byKeepers() && c.durableAfter() > 0
 }
 
 // margin is the seconds that `kedge run` keeps in hand before a deadline.
@@ -28,8 +32,8 @@ func (c Config) margin() float64 { return min(waits.MaxMargin, c.Allocation/10).
 // ending describes the end of an allocation as the service sees it. Keepers gather every kept checkpoint.
 func (c Config) ending() placement.Ending {
 	e := placement.Ending{Nodes: c.Nodes, Bytes: int64(float64(c.Nodes*c.Keep) * c.copyBytes()), Copies: c.Copies, Rate: c.copyBytes() / c.fetchTime(), Drain: duration(c.drainTime())}
-	if c.Change == KeeperJob {
-		e.Apart, e.Standby = true, duration(1.5*(c.durableAfter()+c.margin()))+waits.KeepersAhead(duration(c.margin()))
+	if e.Apart = c.Change.bySmallJob(); c.Change == KeeperJob {
+		e.Standby = duration(1.5*(c.durableAfter()+c.margin())) + waits.KeepersAhead(duration(c.margin()))
 	}
 	return e
 }
@@ -40,7 +44,7 @@ func (c Config) keepers() int {
 		return c.Keepers
 	}
 	e, least := c.ending(), c.Copies
-	if c.Change == KeeperJob { // a scheduler packs a job into the fewest racks
+	if e.Apart { // a scheduler packs a job into the fewest racks
 		least = c.Copies * c.RackSize
 	}
 	if c.KeeperRoom > 0 {
@@ -73,7 +77,7 @@ func (r *run) goByKeepers(last *pb.Checkpoint) {
 		read = max(r.fetchTime(), float64(r.Nodes)*r.copyBytes()/float64(keepers)/e.Rate)
 		held = r.Queue.Seconds() + r.Overhead.Seconds() + max(r.resumeTime(read), float64(r.Keep)*read)
 	}
-	if r.Change == KeeperJob {
+	if e.Apart {
 		held += gather + max(0, e.Standby.Seconds()-r.keepersLead())
 	}
 	r.keeperSeconds += float64(keepers) * held
@@ -107,7 +111,7 @@ func ways(ctx context.Context, c Config, given *Report) (priced []Way, err error
 	if c.Allocation == 0 {
 		return nil, nil
 	}
-	for _, change := range []Change{Drain, Shrink, KeeperJob} {
+	for _, change := range []Change{Drain, Shrink, KeeperJob, KeepersAtOnce} {
 		other, r := c, given
 		if change != c.Change {
 			other.Change, other.Keepers = change, 0
@@ -133,7 +137,7 @@ func describeWays(all []Way) string {
 	for _, w := range all {
 		text := fmt.Sprintf("%s loses %.2f%%, of which %.2f%% at the changes", w.Change, w.Lost, w.Changing)
 		if w.Keepers > 0 {
-			verb := map[Change]string{Shrink: "it keeps", KeeperJob: "ask for"}[w.Change]
+			verb := map[bool]string{false: "it keeps", true: "ask for"}[w.Change.bySmallJob()]
 			text += fmt.Sprintf("; %s %d nodes with %v of room each, for %.0f node-hours in all", verb, w.Keepers, units.Size(w.KeeperRoomBytes), w.KeeperNodeHours)
 		}
 		parts = append(parts, text)
