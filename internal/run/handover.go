@@ -139,7 +139,9 @@ func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
 		for _, event := range e.Events {
 			r.emit(event)
 		}
-		if e.Afresh {
+		if leaves := e.Result != nil || e.Err != nil; leaves && r.AsKeepers && holdsJob(ctx, r) {
+			return nil, nil //nolint:nilnil // it has the job
+		} else if e.Afresh {
 			r.TakeOver = false
 			return nil, errAfresh
 		} else if e.Enter || e.Result != nil || e.Err != nil {

@@ -70,6 +70,13 @@ func findJobToKeep(ctx context.Context, r *runner) (*Result, error) {
 	return &Result{Outcome: Finished, Reason: "the job is not running, so these keepers are not needed"}, nil
 }
 
+// holdsJob asks the store, since the keepers' leader may not answer just now. If that fails too, the large job has not been
+// released unless its time was up, and takes the job back.
+func holdsJob(ctx context.Context, r *runner) bool {
+	entry, _ := lastEntry(ctx, r.Store)
+	return entry.GetAllocation() == r.site.allocation
+}
+
 // followKeepers makes a take-over of a plain start, if keepers have the job.
 func followKeepers(s *site, status *pb.Status) {
 	if facts.WithKeepers(status) && !s.isErrand() && s.member == nil {

@@ -24,12 +24,18 @@ func keeperJobScenarios() []scenario {
 
 func allotKeepers(m *machine) share { return m.allot("--take-over", "--keeper") }
 
+// attend is the keepers' launcher, which has seen that they have the job.
+func attend(m *machine) {
+	m.r.must(m.send(&pb.Command{Verb: pb.Command_STATUS, Brief: true, Supervising: true}))
+}
+
 // leaveTo waits for keepers to have the job, and for the large job's agents to end, with no run.
 func leaveTo(m *machine, keepers share) {
 	r, old := m.r, m.holder
 	m.awaitHolder(keepers)
 	r.owed("the end of the large job's agents", 0, func(ctx context.Context) error {
 		for slices.ContainsFunc(old.nodes, func(node int) bool { return r.cluster.Pid(node) != 0 }) && ctx.Err() == nil {
+			attend(m)
 			r.sleep(20 * time.Millisecond)
 		}
 		return ctx.Err()
@@ -113,6 +119,12 @@ func troubledKeepers(rounds int) func(*runner) {
 // troubledWay goes on from whichever side has the job after the fault.
 func troubledWay(m *machine, stage int, pin uint64, strike func(old, keepers share)) {
 	old, keepers, last := m.holder, allotKeepers(m), m.r.steps(2).saved.ID
+	m.r.awaitStatus("the end of earlier allocations' copies", func(s *pb.Status) string {
+		if slices.ContainsFunc(s.Nodes, func(n *pb.NodeStatus) bool { return n.Usage.GetDiskUsed() > m.r.diskCap/2 }) {
+			return "a disk is still half full"
+		}
+		return ""
+	})
 	m.r.must(m.offer(old, keepers))
 	if stage >= onceCeded {
 		m.cede(keepers)
@@ -137,6 +149,7 @@ func troubledWay(m *machine, stage int, pin uint64, strike func(old, keepers sha
 		} else if holder.name != keepers.name {
 			return "it has not been claimed"
 		}
+		attend(m)
 		return s.Handover.GetWaiting() + s.Waiting
 	})
 	if holder.name != keepers.name {

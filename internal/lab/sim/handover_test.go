@@ -33,6 +33,7 @@ func (w *world) noteDonated(l *leader, job storejob.Job) {
 func checkRelease(w *world, l *leader) {
 	w.chain.releases++
 	cat := l.group.cat
+	checkKeepersAttend(w.chain, cat.Stored.Allocation)
 	for _, f := range w.facts {
 		k := cat.Find(f.id)
 		// One that was passed over is kept for a while too, so that a rollback can be undone.

@@ -18,9 +18,10 @@ import (
 
 // smallJob is an allocation of a chain that has only keepers.
 type smallJob struct {
-	holds time.Time // since when it has had the job
-	ends  time.Time // its time limit
-	ample bool      // its nodes have room for anything
+	holds   time.Time // since when it has had the job
+	ends    time.Time // its time limit
+	attends bool      // its launcher knows that it has the job
+	ample   bool      // its nodes have room for anything
 }
 
 // allocateKeepers starts a few that may be in one domain, or too small, or short of time.
@@ -69,7 +70,8 @@ func (c *chain) superviseKeepers(a *allocation, stored *pb.Ledger) bool {
 		w.violate("the keepers of %s have not released the large job, with no faults", a.name)
 	case a.asked.command != nil && a.asked.leader.node.leader == a.asked.leader, w.rand.IntN(4) > 0:
 	default:
-		c.ask(a, &pb.Command{Verb: []pb.Command_Verb{pb.Command_STATUS, pb.Command_DRAIN}[w.rand.IntN(2)], Brief: true})
+		c.ask(a, &pb.Command{Verb: []pb.Command_Verb{pb.Command_STATUS, pb.Command_DRAIN}[w.rand.IntN(2)], Brief: true, Supervising: true})
+		k.attends = true
 	}
 	return true
 }
@@ -94,6 +96,13 @@ func (c *chain) leaveAsKeepers(a *allocation) {
 	}
 	c.end(a)
 	c.drained++
+}
+
+// checkKeepersAttend requires that the large job is released only to keepers whose launcher would not end them.
+func checkKeepersAttend(c *chain, holder string) {
+	if slices.ContainsFunc(c.allocations, func(a *allocation) bool { return a.name == holder && a.keepers != nil && !a.keepers.attends }) {
+		c.w.violate("the donors were released before the launcher of %s knew that it has the job", holder)
+	}
 }
 
 // checkKeepersTakeOver requires that keepers get only a job that was offered to them, and that they could hold in two domains.

@@ -145,7 +145,8 @@ plant ceded-mid-save control/coordinator/handover/cede.go 's/return running || s
 plant run-after-cession control/coordinator/runs/succession.go 's/if ru.cat.Cession != nil {/if false {/' TestNoRunBeginsInAnEpochThatHasHandedOver
 plant nodes-confirm-beside-donors control/catalog/handover.go 's/ && stored.Handover == nil//' TestEchoesConfirmNothingWhileDonorsMayTakeTheJobBack
 simulation=TestSmallJobs
-plant keepers-await-a-resume control/coordinator/handover/donors.go 's/ && !h.fleet.Keepers.Only()//'
+plant keepers-await-a-resume control/coordinator/handover/donors.go 's/settled = h.attended/_ = h.attended/'
+plant keepers-unattended control/coordinator/handover/donors.go 's/settled = h.attended/settled = true/'
 plant unfit-keepers-accepted control/coordinator/handover/standby.go 's/len(keepers), h.misfit(keepers)/len(keepers), ""/'
 plant keepers-claim-unasked control/epoch/role.go 's/, w.role == heir && w.Hello.Keeper:/:/'
 plant halt-after-last-look control/coordinator/commands/halt.go 's/if d.requeuer != "" {/if false {/' TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes

@@ -218,6 +218,23 @@ func TestKeepersHandTheJobOnAsOftenAsItTakes(t *testing.T) {
 	require.Equal(t, "b", w.outcome.Heir)
 }
 
+func TestKeepersEnterEvenIfTheyHaveMissedTheLargeJobsRelease(t *testing.T) {
+	l := newLobby("a")
+	l.config.Keeping = &Keeping{}
+	got, _ := await(l, Glimpse{Status: &pb.Status{Allocation: "b"}, Fate: Retired})
+	require.Equal(t, "enters", got)
+}
+
+func TestKeepersGoOnAskingWithTheNodesThatAreLeft(t *testing.T) {
+	l := newLobby("a")
+	l.config.Keeping, l.config.Spares = &Keeping{}, 0
+	for i, up := range []int{3, 2} {
+		st := heldByA(up)
+		st.Successors[0].Ready = true
+		require.NotNil(t, l.Decide(Glimpse{Now: start.Add(time.Duration(i) * time.Second), Status: st}).Ask)
+	}
+}
+
 func TestKeepersInTheLobby(t *testing.T) {
 	with := func(ready bool, refusal string) *pb.Status {
 		st := heldByA(3)

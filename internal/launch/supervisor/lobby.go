@@ -92,7 +92,7 @@ func (l *Lobby) Decide(g Glimpse) (e Entry) {
 		l.from, l.halt, l.chained, l.hopeful = g.Status.Allocation, nil, false, g.Now
 	}
 	switch {
-	case ours && l.Doubts(g.Status) == "":
+	case ours && (l.Doubts(g.Status) == "" || l.config.Keeping != nil): // keepers launch nothing, so no doubt holds them back
 		return Entry{Enter: true} // even after a signal, since there may be checkpoints to drain
 	case len(g.Signals) > 0:
 		return stopped("got a signal (%v) before the job was handed over", g.Signals[0])
@@ -147,8 +147,11 @@ func (l *Lobby) ask(g Glimpse) (e Entry) {
 	if up > l.mostUp {
 		l.mostUp, l.joined, l.hopeful = up, g.Now, g.Now
 	}
-	all := len(l.shape.Names)
-	if enough := up >= all || up >= all-l.config.Spares && g.Now.Sub(l.joined) > waits.JoinWait; !enough || g.Now.Sub(l.asked) < waits.LookEvery {
+	all, least := len(l.shape.Names), len(l.shape.Names)-l.config.Spares
+	if l.config.Keeping != nil { // the leader says whether they are enough
+		least = 1
+	}
+	if enough := up >= all || up >= least && (l.stoodBy || g.Now.Sub(l.joined) > waits.JoinWait); !enough || g.Now.Sub(l.asked) < waits.LookEvery {
 		return e
 	}
 	if l.asked.IsZero() && !l.config.Keeping.standsBy() {

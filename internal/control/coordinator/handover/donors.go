@@ -53,9 +53,14 @@ func (h *Handover) resumed() bool {
 	return h.cat.HasSaved || h.cat.Run.GetContinues() || restored != nil && len(h.copies.HealthOf(restored).Short()) == 0
 }
 
-// mayGoBack reports whether the donors are to stay, even if no checkpoint needs them. Keepers have no model that could fail to start.
+// mayGoBack reports whether the donors are to stay, even if no checkpoint needs them.
+// Keepers have no model that could fail to start, but their launcher ends them unless it knows that they have the job.
 func (h *Handover) mayGoBack() bool {
-	return !h.resumed() && !h.halted && !h.fleet.Keepers.Only() && (h.cat.GivenBack || !h.forgone)
+	settled := h.resumed() || h.halted
+	if h.fleet.Keepers.Only() {
+		settled = h.attended
+	}
+	return !settled && (h.cat.GivenBack || !h.forgone)
 }
 
 // unbegun reports whether the job has come here, and has neither resumed nor a rank that could resume it.

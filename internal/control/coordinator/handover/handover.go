@@ -38,6 +38,7 @@ type Handover struct {
 	recalled time.Time         // when a donor that had been given up came back
 	ceding   bool              // the store is being told
 	halted   bool              // by its user, so the job goes neither on to a successor nor back to the donors
+	attended bool              // a launcher has told this leader that it supervises the job
 	forgone  bool              // by a donor, which would not take the job back
 }
 

@@ -31,7 +31,10 @@ type lastDrain struct {
 
 // HearLauncher takes in how long keepers would have to last.
 func (h *Handover) HearLauncher(l *pb.Launcher) {
-	h.lastDrain = lastDrain{h.after(l.GetLeftMs()), time.Duration(l.GetLastDrainMs()) * time.Millisecond}
+	if !h.attended && h.cat.HasDonors() {
+		h.term.StepAgain()
+	}
+	h.attended, h.lastDrain = true, lastDrain{h.after(l.GetLeftMs()), time.Duration(l.GetLastDrainMs()) * time.Millisecond}
 }
 
 // after is zero for 0.
