@@ -35,6 +35,8 @@ The first leg must be declared. Otherwise leg 40 on a store that was made anew w
 
 **Where it is recorded.** A field in the notice is rewritten at every post, and may be lost. A list of finished legs in one file would need every rollback, reset and recovery to edit it. So there is one file for each finished leg, named by its last checkpoint, and a leg counts while the store log says that the job descends from that checkpoint. No other command knows of legs, a late writer can only add a true statement, and an admission reads one of these files however long the campaign is.
 
+The first build looked only at the log's gaps. A model that tested it took the job back with `KEDGE_REPLACE`, and with a reset that `kedge recover` then forgot. Neither leaves a gap, so leg 3 ran from step 5 and gave 0. A leg now also needs the job's newest durable step to be at least its own.
+
 **A retry of the last finished leg** runs nothing and gives 0. A tool does that when it has missed the end. **An earlier leg** is refused, though "done" would be true of it too: only a person asks for that, they mean to compute it again, and a 0 would tell them that this has happened.
 
 **A leg that saves no later step** ends with 70. That is the one check that legs add to the verdict, and it is promise 13 for a leg: its last checkpoint must be its own. It covers the hidden failure above, and a script that forgot to move the model's end.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -32,6 +33,8 @@ func Record(ctx context.Context, st store.Store, s Span, last *pb.CheckpointInfo
 type history struct {
 	store.Store
 	ids []uint64 // of those that are yet to be read, oldest first
+	// reached is the step that the job stands at. KEDGE_REPLACE, or a reset that a rebuilt log has forgotten, takes it back and leaves no gap.
+	reached int64
 }
 
 func readHistory(ctx context.Context, st store.Store) (*history, error) {
@@ -43,10 +46,16 @@ func readHistory(ctx context.Context, st store.Store) (*history, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r := view.Rollback; r != nil { // the next leader completes it
-		view.Gaps = append(view.Gaps, &pb.Gap{After: r.Parent, Before: r.Id})
+	newest := view.Rollback
+	if newest != nil { // the next leader completes it
+		view.Gaps = append(view.Gaps, &pb.Gap{After: newest.Parent, Before: newest.Id})
+	} else if newest, err = newestManifest(ctx, st, view.Ledger); err != nil {
+		return nil, err
 	}
-	h, rejoined := &history{Store: st}, view.Rejoined()
+	h, rejoined := &history{Store: st, reached: math.MaxInt64}, view.Rejoined()
+	if newest != nil { // or else no restore succeeds
+		h.reached = newest.Step
+	}
 	for _, name := range names {
 		id, _ := strconv.ParseUint(name, 10, 64) // 0 for another's file
 		descends := !catalog.InGap(view.Gaps, id) || rejoined(id)
@@ -58,13 +67,30 @@ func readHistory(ctx context.Context, st store.Store) (*history, error) {
 	return h, nil
 }
 
-// previous returns the newest leg that it has not returned yet, or nil.
-func (h *history) previous(ctx context.Context) (leg *pb.Leg, err error) {
-	if len(h.ids) == 0 {
-		return leg, nil
+// newestManifest returns nil if the store lacks it.
+func newestManifest(ctx context.Context, st store.Store, entry *pb.Ledger) (record *pb.Record, err error) {
+	if i := slices.IndexFunc(entry.Durable, func(d *pb.DurableEntry) bool { return d.Id == entry.Floor }); i >= 0 {
+		record, err = ledger.FindListed(ctx, st, entry, entry.Durable[i])
 	}
-	name := key(h.ids[len(h.ids)-1])
-	h.ids, leg = h.ids[:len(h.ids)-1], &pb.Leg{}
+	return record, err
+}
+
+// previous returns the newest leg that it has not returned yet, or nil.
+func (h *history) previous(ctx context.Context) (none *pb.Leg, _ error) {
+	for i, id := range slices.Backward(h.ids) {
+		leg, err := h.read(ctx, id)
+		if h.ids = h.ids[:i]; err != nil {
+			return nil, err
+		} else if leg.Step <= h.reached {
+			h.reached = leg.Step - 1
+			return leg, nil
+		}
+	}
+	return none, nil
+}
+
+func (h *history) read(ctx context.Context, id uint64) (*pb.Leg, error) {
+	name, leg := key(id), &pb.Leg{}
 	data, err := h.Get(ctx, name)
 	if err == nil {
 		err = ledger.Decode(data, leg)
