@@ -123,7 +123,8 @@ func (s *site) needsOrder() bool {
 		return s.local == nil && (s.watching() || s.inSlurm()) // as with `kedge files`
 	}
 	mapsItself := s.launcher >= mpi.OpenMPI && mpi.MapsItself(s.Command[1:])
-	return s.local == nil && (s.watching() && mapsItself || s.launcher.InBlocks(s.shape.Ranks))
+	followsSlurm := s.launcher == mpi.Mpirun && s.inSlurm() && mpi.IsIntels(s.Command[0])
+	return s.local == nil && (s.watching() && mapsItself || followsSlurm || s.launcher.InBlocks(s.shape.Ranks))
 }
 
 func (s *site) close() {

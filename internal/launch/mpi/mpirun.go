@@ -1,9 +1,11 @@
 package mpi
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -115,4 +117,10 @@ func exportOptions(env []string) (options []string) {
 		options = append(options, "-x", process.NameOf(v))
 	}
 	return options
+}
+
+// IsIntels reports whether an mpirun is Intel's. In Slurm, that deals the ranks to the nodes in Slurm's order, and HydraEnv cannot prevent it.
+func IsIntels(command string) bool {
+	version, _ := exec.Command(command, "--version").Output() // one that fails does so again at the launch
+	return bytes.Contains(version, []byte("Intel(R) MPI"))
 }
