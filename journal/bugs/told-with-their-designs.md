@@ -23,3 +23,4 @@ Models found or foresaw these while they built and tried a new design, so the ac
 | `store-without-links` | A file system with no hard links cannot hold a store. | [Stores without hard links](../stores-without-links.md) |
 | `mpirun-through-sshd` | An MPI job on plain hosts does not resume on its spare, or moves other ranks. | [Real stacks](../real-stacks.md) |
 | `legs-outlive-their-work` | A leg counts as finished after the job has gone back to an earlier step without a rollback. | [Legs](../legs.md) |
+| `watched-legs` | A watched job does not go on from leg to leg, or falls back into an earlier one. | The same |
