@@ -18,3 +18,6 @@ In that build, an unpin with no agents whose entry found no room deleted the che
 | Delete first, and log afterwards | Promise 11 forbids it. With no claim, agents that cannot renew their lease may be alive, and restoring that checkpoint. |
 | A reserve as large as the overshoot | That is all that can be written between two of MinIO's scans, and has no bound. |
 | Let a deletion stand for the entry | Deletions are not exclusive, so they fence nobody. |
+
+**A second look.** Only a deletion gets through such a bucket, and no deletion can stand for an unpin, or a purge would unpin too. So the script still fails.
+But the user may delete the pin's bundles by hand. That was run once on MinIO: the unpin then succeeded, as soon as the server had counted again, and the other two pins stayed durable. The failed unpin now names that way.

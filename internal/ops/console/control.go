@@ -29,12 +29,17 @@ func (c *Console) Pin(ctx context.Context, id uint64, note string) error {
 
 // Unpin undoes Pin.
 func (c *Console) Unpin(ctx context.Context, id uint64) error {
-	return c.change(ctx, &pb.Command{Verb: pb.Command_UNPIN, Id: id}, func(k *pb.CheckpointInfo) string {
+	err := c.change(ctx, &pb.Command{Verb: pb.Command_UNPIN, Id: id}, func(k *pb.CheckpointInfo) string {
 		if k.State == "deleted" {
 			return fmt.Sprintf("Unpinned checkpoint %d. Nothing else kept it, so it is deleted.", k.Id)
 		}
 		return fmt.Sprintf("Unpinned checkpoint %d.", k.Id)
 	})
+	if errcode.CodeOf(err) == errcode.NoRoom {
+		return fmt.Errorf("%w. But even an unpin needs some room. If the quota cannot be raised, and the job can do without checkpoint %d, "+
+			"stop the agents, delete the .bundle files under checkpoints/%d-* yourself, and run this again once the store has counted that", err, id, id)
+	}
+	return err
 }
 
 // GiveUpMissed gives up the pins that were skipped.
