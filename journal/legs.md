@@ -41,6 +41,8 @@ The first build looked only at the log's gaps. A model that tested it took the j
 
 **A leg that saves no later step** ends with 70. That is the one check that legs add to the verdict, and it is promise 13 for a leg: its last checkpoint must be its own. It covers the hidden failure above, and a script that forgot to move the model's end.
 
+**Hangs.** A run inherits the job's longest silence only from an unfinished run of the same command, and a new leg is neither. Each leg could so have hung at its start until its time limit. Legs now inherit it if their commands differ only in digits.
+
 Nothing new is kept. An end of a leg is a checkpoint like any other.
 
 ## What was run

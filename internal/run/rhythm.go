@@ -3,6 +3,7 @@ package run
 import (
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/zeebo/xxh3"
 
@@ -10,6 +11,14 @@ import (
 )
 
 func hashOfCommand(command []string) uint64 { return xxh3.HashString(strings.Join(command, "\x00")) }
+
+// rhythmsCommand leaves out the digits of a leg's command, since each leg has other dates. A hang at its start would otherwise last until the time limit.
+func rhythmsCommand(c *Config) []string {
+	if !c.Leg.IsSet() {
+		return c.Command
+	}
+	return strings.FieldsFunc(strings.Join(c.Command, "\x00"), unicode.IsDigit)
+}
 
 // inheritedSilence returns 0 if the last run has come to its end, since a script may then have only work of its own left.
 func inheritedSilence(last *pb.Rhythm, command []string, unfinished bool) time.Duration {

@@ -131,7 +131,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		config.Left, config.EndedAt, config.Interrupted = before.Left, &before.Id, before.State != jobstate.Finished
 		config.Blames = before.Blames
 		config.Unfinished, config.Reached = config.Interrupted && !before.Closed, before.Reached
-		config.Rhythm = inheritedSilence(before.Rhythm, r.Command, config.Unfinished)
+		config.Rhythm = inheritedSilence(before.Rhythm, rhythmsCommand(&r.Config), config.Unfinished || r.Leg.IsSet())
 	}
 	s := supervisor.New(config, r.site.shape, r.name, strays, time.Now())
 	result, err := r.supervise(ctx, s)
@@ -269,7 +269,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		r.exam, r.blames = s.History().Exam, s.History().Blames
 		r.stopsBy, r.lastDrain = s.History().Deadline, s.History().LastDrain
 		r.poster.noteBlames(r.blames)
-		r.poster.noteRhythm(r.Command, s.History().Rhythm)
+		r.poster.noteRhythm(rhythmsCommand(&r.Config), s.History().Rhythm)
 		r.nodes = len(r.site.hosts()) - len(o.Removed)
 		r.site.heard.Store(s.History().Last)
 		if newest := facts.Newest(o.Status); newest != nil {
