@@ -19,6 +19,7 @@ Models found or foresaw these while they built and tried a new design, so the ac
 | `lost-first-node-is-the-tools` | Kedge requeues a job that a workflow tool also submits again. | The same |
 | `s3-parts-exceed-prefix-rate` | A drain needs twice the requests that Amazon promises a prefix. | [S3 at scale](../s3-at-scale.md) |
 | `s3-slowdown-restarts-bundle`, `s3-slowdown-is-told` | Ten seconds of `SlowDown` make a node send its whole bundle again, in silence. | The same |
+| `s3-amazons-habits` | A job fails at one of the errors that Amazon documents. | The same |
 | `s3-expired-at-start` | Keys that have expired end a job at its start, though they are waited for later. | The same |
 | `store-without-links` | A file system with no hard links cannot hold a store. | [Stores without hard links](../stores-without-links.md) |
 | `mpirun-through-sshd` | An MPI job on plain hosts does not resume on its spare, or moves other ranks. | [Real stacks](../real-stacks.md) |
