@@ -3,7 +3,6 @@ package run
 import (
 	"context"
 	"strings"
-	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
@@ -74,7 +73,7 @@ func (r *runner) reportEnd(ctx context.Context, result Result, err error) {
 	r.starting.makeWay()
 	ctx = context.WithoutCancel(ctx)
 	signals := r.signalsSoFar()
-	asked := result.Halted || len(signals) > 0 && signals[0] != syscall.SIGUSR1
+	asked := result.Halted || len(signals) > 0 && isRequest(signals[0])
 	movedOn := result.Keepers == "" && (result.Ousted || result.Elsewhere || result.Heir != "")
 	goesOn := r.Requeue && result.Requeue || r.TakeOver && result.Keepers == "" || r.chain.isFollowed() // in the next allocation, or in the one that has the job
 	stranded := r.Requeue && result.Outcome == Stopped && !result.Requeue && !asked && !movedOn && !r.chain.isFollowed()

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -217,7 +216,7 @@ func (c *chain) heedSignals(ctx context.Context) {
 	}
 }
 
-func isRequest(s os.Signal) bool { return s != syscall.SIGUSR1 }
+func isRequest(s os.Signal) bool { return !supervisor.WarnsOfLimit(s) }
 
 // close ends the chain, and takes its jobs out of the queue. It does not wait for the other errands.
 func (c *chain) close(ctx context.Context, why string, at time.Time) {

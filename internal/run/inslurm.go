@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/control/rpc"
@@ -26,7 +25,7 @@ func patience(c *Config, emit func(Event)) slurm.Patience {
 // A warning of the time limit does not count if the job is to be requeued, since that needs the controller too.
 func meetSlurm(ctx context.Context, r *runner, pause time.Duration) (*Result, error) {
 	overtaken := func() bool {
-		asked := slices.ContainsFunc(r.signalsSoFar(), func(s os.Signal) bool { return s != syscall.SIGUSR1 || !r.Requeue })
+		asked := slices.ContainsFunc(r.signalsSoFar(), func(s os.Signal) bool { return isRequest(s) || !r.Requeue })
 		late := !r.Deadline.IsZero() && time.Now().After(r.Deadline)
 		return asked || late
 	}

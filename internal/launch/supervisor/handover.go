@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/format/pb"
@@ -204,7 +203,7 @@ func (s *supervisor) lend() {
 	case len(s.Signals) > 1:
 		leave(Result{Heir: c.to, Reason: fmt.Sprintf("got a second signal before %s had every checkpoint, so it may resume from an older one", c.to)})
 	case s.Status == nil && s.Now.Sub(c.heard) > s.NodeWait && !c.inMemory:
-		leave(Result{Requeue: len(s.Signals) == 0 || s.Signals[0] == syscall.SIGUSR1,
+		leave(Result{Requeue: len(s.Signals) == 0 || WarnsOfLimit(s.Signals[0]),
 			Reason: fmt.Sprintf("no leader has answered for %v since the job was offered to %s", s.NodeWait, c.to)})
 	case s.Status == nil || theirs:
 		s.since = s.Now

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"syscall"
 	"time"
 
@@ -87,8 +88,7 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 	case s.reason != "" && !s.isProvisional():
 		return ""
 	case len(o.Signals) > 0:
-		// Schedulers warn of a time limit with SIGUSR1.
-		s.reason, s.requeue = fmt.Sprintf("got a signal (%v)", o.Signals[0]), o.Signals[0] == syscall.SIGUSR1
+		s.reason, s.requeue = fmt.Sprintf("got a signal (%v)", o.Signals[0]), WarnsOfLimit(o.Signals[0])
 	case run.GetStop() && !s.isProvisional() || halt != 0 && halt != *s.earlierHalt || o.Status != nil && o.Status.Halts > *s.earlierHalts:
 		s.reason, s.requeue = haltReason, false
 	case s.due(o.Now, step):
@@ -232,3 +232,6 @@ func (s *stopper) left(now time.Time) time.Duration {
 	}
 	return max(s.deadline.Sub(now)-s.drainLead(), 1)
 }
+
+// WarnsOfLimit tells the signals with which schedulers warn of a time limit from those by which a person asks for a stop.
+func WarnsOfLimit(s os.Signal) bool { return s == syscall.SIGUSR1 || s == syscall.SIGXCPU }

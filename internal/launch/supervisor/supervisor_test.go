@@ -470,7 +470,7 @@ func TestStops(t *testing.T) {
 		require.Equal(t, 1, w.halts)
 		return w
 	}
-	for s, requeue := range map[os.Signal]bool{syscall.SIGTERM: false, syscall.SIGUSR1: true} {
+	for s, requeue := range map[os.Signal]bool{syscall.SIGTERM: false, syscall.SIGUSR1: true, syscall.SIGXCPU: true} {
 		w := signalled(s)
 		w.save(2)
 		w.step(&Exit{})
