@@ -166,6 +166,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A limit on a request's silence](silent-requests.md) | Stands |
 | [How many nodes use the store at once](drain-slots.md) | **Partly.** The stripes have gone: [the-stores-rate](the-stores-rate.md). |
 | [A store with several gateways](gateways.md) | Stands |
+| [A cold read from its first seconds](a-cold-read.md) | Stands |
 | [The store's rate, and what a drain costs](the-stores-rate.md) | Stands |
 | [Only `kedge init` makes a store](making-a-store.md) | Stands |
 | [Credentials that a purge deletes](purged-credentials.md) | **Partly.** The identity no longer comes from the credentials: [store-identity](store-identity.md). |

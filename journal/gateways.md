@@ -77,7 +77,7 @@ A second version therefore skipped the first sample, and dropped the cap for goo
 | A distant server; model | 94 | 38 | 77 |
 
 Neither reaches the aim, both lose more on the distant store than they gain on any long drain, and a site's drains are long. The second is the commit "tasks: take requests away from streams that are slow", and the next takes it out.
-Keeping the best rung in the store's log would spare every later leader the search. That was not tried.
+The store's log [now keeps the best rung](a-cold-read.md), which spares later leaders most of the search.
 
 ## Bundles that pack badly
 In campaigns a drain wrote its larger bundles two or three times. By reading, the hedge measured streams in unpacked bytes, so a bundle of open ocean seemed several times slower than one with much land,

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,6 +85,29 @@ func TestThousandsOfNodesReadAheadWithinTheStoresSlots(t *testing.T) {
 			}
 		}
 		require.Equal(t, slots, granted)
+	}
+}
+
+func TestANewAllocationBeginsNearTheSlotsThatTheLastOneFound(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.save(s.launch("run1"), 0, 1)
+	s.pass(time.Second)
+	require.Zero(t, s.c.tasks.BestSlots(), "one bundle measures nothing, which must not wipe out what is known")
+	s.c.cat.Next.StoreStreams = 90
+	s.finishTasks(func(*tasks.Task) *pb.TaskReport { return &pb.TaskReport{} })
+	for nodes, turns := range map[int]int{100: 30, 10: 9} {
+		var names []string
+		for i := range nodes {
+			names = append(names, fmt.Sprint("n", nodes, "-", i))
+		}
+		s.claim(fmt.Sprint(nodes), names...)
+		for _, up := range s.ups {
+			up.Report.WantsStore = true
+		}
+		s.pass(2 * time.Second)
+		waits := func(name string) bool { return !s.c.tasks.IsGranted(s.c.fleet.Named(name)) }
+		require.Len(t, slices.DeleteFunc(names, waits), turns)
 	}
 }
 

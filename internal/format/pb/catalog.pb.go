@@ -2221,6 +2221,7 @@ type Entry_Drained struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Position      uint32                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	StoredBytes   int64                  `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	StoreStreams  uint32                 `protobuf:"varint,390,opt,name=store_streams,json=storeStreams,proto3" json:"store_streams,omitempty"` // for the store log; 0 if the leader has not measured it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2272,6 +2273,13 @@ func (x *Entry_Drained) GetPosition() uint32 {
 func (x *Entry_Drained) GetStoredBytes() int64 {
 	if x != nil {
 		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Entry_Drained) GetStoreStreams() uint32 {
+	if x != nil {
+		return x.StoreStreams
 	}
 	return 0
 }
@@ -2588,7 +2596,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xc4\x10\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xea\x10\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -2646,11 +2654,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x17\n" +
 	"\acopy_of\x18\x02 \x01(\x04R\x06copyOf\x12\x1a\n" +
 	"\bbranches\x18\x03 \x01(\bR\bbranches\x12\x1b\n" +
-	"\tpin_newer\x18\x04 \x01(\bR\bpinNewer\x1aX\n" +
+	"\tpin_newer\x18\x04 \x01(\bR\bpinNewer\x1a~\n" +
 	"\aDrained\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\rR\bposition\x12!\n" +
-	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x1a@\n" +
+	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x12$\n" +
+	"\rstore_streams\x18\x86\x03 \x01(\rR\fstoreStreams\x1a@\n" +
 	"\bViaStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04lone\x18\x02 \x01(\bR\x04lone\x12\x10\n" +

@@ -1877,11 +1877,12 @@ type Ledger struct {
 	EarlierResetAt   uint64                 `protobuf:"varint,181,opt,name=earlier_reset_at,json=earlierResetAt,proto3" json:"earlier_reset_at,omitempty"` // reset_at, as it was before the job that the last reset ended; absent up to release 0.5.0
 	UnknownPins      *UnknownPins           `protobuf:"bytes,220,opt,name=unknown_pins,json=unknownPins,proto3" json:"unknown_pins,omitempty"`             // absent up to release 0.6.0
 	Patrol           *Patrol                `protobuf:"bytes,70,opt,name=patrol,proto3" json:"patrol,omitempty"`
-	Timesheet        *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                           // the lease of the epoch may have a later one; absent up to release 0.4.0
-	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"`                             // set while one is under way
-	MissedDonors     []string               `protobuf:"bytes,141,rep,name=missed_donors,json=missedDonors,proto3" json:"missed_donors,omitempty"` // allocations that were away at their release, with checkpoints that the job lacked; absent up to release 0.5.0
-	Halts            uint64                 `protobuf:"varint,190,opt,name=halts,proto3" json:"halts,omitempty"`                                  // how often a user has halted the job; absent up to release 0.5.0
-	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                                 // no agent leads this epoch: it was claimed only to fence the last one
+	StoreStreams     uint32                 `protobuf:"varint,390,opt,name=store_streams,json=storeStreams,proto3" json:"store_streams,omitempty"` // with so many at once the store last took a drain best; absent up to release 0.6.0
+	Timesheet        *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                            // the lease of the epoch may have a later one; absent up to release 0.4.0
+	Handover         *Handover              `protobuf:"bytes,140,opt,name=handover,proto3" json:"handover,omitempty"`                              // set while one is under way
+	MissedDonors     []string               `protobuf:"bytes,141,rep,name=missed_donors,json=missedDonors,proto3" json:"missed_donors,omitempty"`  // allocations that were away at their release, with checkpoints that the job lacked; absent up to release 0.5.0
+	Halts            uint64                 `protobuf:"varint,190,opt,name=halts,proto3" json:"halts,omitempty"`                                   // how often a user has halted the job; absent up to release 0.5.0
+	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                                  // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2243,6 +2244,13 @@ func (x *Ledger) GetPatrol() *Patrol {
 		return x.Patrol
 	}
 	return nil
+}
+
+func (x *Ledger) GetStoreStreams() uint32 {
+	if x != nil {
+		return x.StoreStreams
+	}
+	return 0
 }
 
 func (x *Ledger) GetTimesheet() *Timesheet {
@@ -2697,7 +2705,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xb0\r\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xd6\r\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2758,7 +2766,8 @@ const file_record_proto_rawDesc = "" +
 	".kedge.GapR\trecovered\x12)\n" +
 	"\x10earlier_reset_at\x18\xb5\x01 \x01(\x04R\x0eearlierResetAt\x126\n" +
 	"\funknown_pins\x18\xdc\x01 \x01(\v2\x12.kedge.UnknownPinsR\vunknownPins\x12%\n" +
-	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12/\n" +
+	"\x06patrol\x18F \x01(\v2\r.kedge.PatrolR\x06patrol\x12$\n" +
+	"\rstore_streams\x18\x86\x03 \x01(\rR\fstoreStreams\x12/\n" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetR\ttimesheet\x12,\n" +
 	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12$\n" +
 	"\rmissed_donors\x18\x8d\x01 \x03(\tR\fmissedDonors\x12\x15\n" +

@@ -131,7 +131,9 @@ func (w *Work) startDrain(k *pb.Checkpoint, position int, n *fleet.Node) {
 				fleet.Notes[refusal](n).at = w.term.Now()
 			}
 		default:
-			w.term.Log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: k.Record.Id, Position: uint32(position), StoredBytes: report.StoredBytes}}})
+			w.term.Log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{
+				Id: k.Record.Id, Position: uint32(position), StoredBytes: report.StoredBytes, StoreStreams: uint32(w.tasks.BestSlots()),
+			}}})
 			w.drainMoved, w.drainWrote, w.drainError, w.writers[t.Bundle().Id] = w.term.Now(), w.term.Now(), "", n
 			w.failedWrite, *fleet.Notes[refusal](n) = failedWrite{}, refusal{}
 			w.streams.Finished(t, w.term.Now())

@@ -36,8 +36,9 @@ func (ts *Tasks) GrantStore(beaten bool, restoring func() bool) {
 	ts.turns.step(ts.term.Now(), window)
 	if heard := ts.fleet.Heard(); beaten || len(heard) != ts.gateways.all {
 		ts.gateways = countGateways(heard)
-		ts.slots.beginAt(ts.gateways.firstSlots())
-		ts.turns.beginAt(ts.gateways.firstSlots())
+		first := ts.gateways.firstSlots(int(ts.cat.Next.GetStoreStreams()))
+		ts.slots.beginAt(first)
+		ts.turns.beginAt(first)
 	}
 	ts.grantTurns()
 	if ts.readers > 0 && restoring() {
@@ -114,6 +115,14 @@ func (ts *Tasks) SlotsInAll() int { return ts.slots.limit() }
 
 // SlotsThatSuffice returns the fewest streams with which the store is known to be nearly as fast.
 func (ts *Tasks) SlotsThatSuffice() int { return ts.slots.fewest() }
+
+// BestSlots returns with how many the store has taken drains best, or 0 if that has not been measured.
+func (ts *Tasks) BestSlots() int {
+	if !ts.slots.judged() {
+		return 0
+	}
+	return slotsOn(ts.slots.best)
+}
 
 // A stream may be shed while it has done less than one part in shedBelow.
 const shedBelow = 5

@@ -27,7 +27,10 @@ func countGateways(nodes []*fleet.Node) gateways {
 func gatewayOf(n *fleet.Node) uint64 { return n.Hello().GetGateway() }
 
 // firstSlots is where the search for the best number begins. A gateway on every node says nothing about the store behind them.
-func (g gateways) firstSlots() int { return max(firstSlots, min(firstSlotsEach*len(g.nodes), g.all/2)) }
+// It begins at a third of what an earlier leader found, since each rung takes a large job seconds, and too many readers keep their turns.
+func (g gateways) firstSlots(found int) int {
+	return max(firstSlots, min(max(firstSlotsEach*len(g.nodes), found/3), g.all/2))
+}
 
 // share returns one gateway's part of so many slots.
 func (g gateways) share(gateway uint64, slots int) float64 {

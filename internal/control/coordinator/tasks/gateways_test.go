@@ -17,7 +17,7 @@ func evenGateways(count, nodesEach int) gateways {
 
 func TestEachGatewayBeginsWithAFewRequests(t *testing.T) {
 	g, s := evenGateways(32, 64), newSlots(0)
-	s.beginAt(g.firstSlots())
+	s.beginAt(g.firstSlots(0))
 	for g.hasRoom(s, 0, math.Ceil) {
 		s.use(0, 1)
 	}
@@ -33,7 +33,7 @@ func TestStreamsKeepAllTheirRequestsWhereNothingWouldMeasureTheLoss(t *testing.T
 		fixed int
 	}{"one gateway": {evenGateways(1, 64), 0}, "fewer nodes than slots": {evenGateways(4, 1), 0}, "fixed slots": {evenGateways(4, 16), 4}} {
 		s := newSlots(c.fixed)
-		s.beginAt(c.firstSlots())
+		s.beginAt(c.firstSlots(0))
 		for c.hasRoom(s, 0, math.Ceil) {
 			s.use(0, 1)
 		}

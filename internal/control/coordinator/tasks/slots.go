@@ -20,10 +20,6 @@ const (
 	leastStreams = 16
 	// The samples between two looks at a neighbouring rung double while the looks find nothing.
 	leastRest, mostRest = 2, 16
-	// The store is not yet felt while added streams bring this share of what the others did. A sample includes their start.
-	unfeltShare = 0.7
-	// longestLeap is in rungs. Readers that are too many keep their turns, so a leap past the knee costs a bundle's time.
-	longestLeap = 2
 )
 
 // slots finds how many streams the store likes. It keeps a running mean of the throughput
@@ -38,7 +34,6 @@ type slots struct {
 	climbed     time.Time
 	rest, until int // samples between looks, and until the next
 	looks       int
-	felt        bool // the store's own limit has shown
 
 	stepped time.Time
 	fresh   int64 // bytes reported since then
@@ -60,9 +55,13 @@ func newSlots(fixed int) *slots {
 	return s
 }
 
+func (s *slots) judged() bool {
+	return slices.ContainsFunc(s.rates, func(rate float64) bool { return rate > 0 })
+}
+
 // beginAt moves to the lowest rung with so many slots, unless a rung has been judged.
 func (s *slots) beginAt(slots int) {
-	if slices.ContainsFunc(s.rates, func(rate float64) bool { return rate > 0 }) {
+	if s.judged() {
 		return
 	}
 	for s.best = 0; slotsOn(s.best) < slots; {
@@ -129,9 +128,6 @@ func (s *slots) finish(began, now time.Time, bytes int64) {
 func (s *slots) judge(rate float64, now time.Time) {
 	s.flow, s.ended = sample{}, sample{}
 	s.rates[s.rung] = cmp.Or(s.rates[s.rung], rate)*0.6 + rate*0.4
-	if !s.felt && s.rung > s.best && s.leap(rate, now) {
-		return
-	}
 	if above := s.best + 1; s.rates[above] > s.rates[s.best]*slotGain {
 		s.prefer(above)
 	} else if below := max(0, s.best-1); s.rates[below] > s.rates[s.best]*math.Sqrt(slotGain) {
@@ -150,26 +146,6 @@ func (s *slots) judge(rate float64, now time.Time) {
 		s.climb(next)
 		s.climbed = now
 	}
-}
-
-// leap takes in the first sample of a higher rung, and reports whether it has picked the next. A large store needs ten
-// rungs, and each sample of a large job takes seconds. So the steps grow for as long as more streams bring their whole share.
-func (s *slots) leap(rate float64, now time.Time) bool {
-	step, each := s.rung-s.best, s.rates[s.best]/float64(slotsOn(s.best))
-	next := s.rung + min(step+1, longestLeap)
-	if s.felt = rate-s.rates[s.best] < unfeltShare*each*float64(slotsOn(s.rung)-slotsOn(s.best)); !s.felt {
-		s.prefer(s.rung)
-	} else if step == 1 {
-		return false
-	} else { // back to the lowest rung that could bring this rate
-		for next = s.best + 1; next < s.rung && each*float64(slotsOn(next)) < rate; {
-			next++
-		}
-		s.prefer(next)
-	}
-	s.climb(next)
-	s.climbed = now
-	return true
 }
 
 func (s *slots) prefer(rung int) { s.best, s.rest, s.until = rung, leastRest, leastRest }

@@ -24,22 +24,30 @@ type storeModel struct {
 
 // share moves one checkpoint under a new leader, and returns the share of the store's rate that it got.
 func (m storeModel) share(seed uint64) float64 {
+	return m.run(newSlots(0), seed, 2*time.Second, false)
+}
+
+// run is share with samples of some length. Readers keep their turns to the end, and share their links with no save.
+func (m storeModel) run(s *slots, seed uint64, window time.Duration, reading bool) float64 {
 	type stream struct {
 		bytes, left, link, counted float64
 		began                      time.Time
 	}
 	const socketBytes = 10e6
 	tick := min(250*time.Millisecond, time.Duration(m.bytes/1e6)*4*time.Millisecond)
-	s, random := newSlots(0), rand.New(rand.NewPCG(seed, 0))
+	random := rand.New(rand.NewPCG(seed, 0))
 	var streams []*stream
 	var moved float64
 	queued, elapsed, phase := m.bundles, time.Duration(0), random.IntN(30)
 	for ; queued+len(streams) > 0; elapsed += tick {
 		now := time.Unix(1, 0).Add(elapsed)
 		if elapsed%time.Second == 0 { // progress is reported on the beat
-			s.step(now, 2*time.Second)
+			s.step(now, window)
 		}
 		saving := float64((int(elapsed.Seconds()) + phase) / 15 % 2)
+		if reading {
+			saving = 0
+		}
 		for ; queued > 0 && len(streams) < s.limit(); queued-- {
 			link, bytes := m.link, m.bytes
 			if m.slowEvery > 0 && random.IntN(m.slowEvery) == 0 {
@@ -51,7 +59,7 @@ func (m storeModel) share(seed uint64) float64 {
 			streams = append(streams, &stream{bytes, bytes, link, 0, now})
 		}
 		slices.SortStableFunc(streams, func(a, b *stream) int { return cmp.Compare(a.left, b.left) })
-		for m.bytes >= slotSample && len(streams) > s.limit() && m.bytes-streams[len(streams)-1].left < m.bytes/shedBelow {
+		for !reading && m.bytes >= slotSample && len(streams) > s.limit() && m.bytes-streams[len(streams)-1].left < m.bytes/shedBelow {
 			streams, queued = streams[:len(streams)-1], queued+1
 		}
 		s.busy = len(streams)
@@ -97,5 +105,34 @@ func TestSlotsFindWhatTheStoreLikes(t *testing.T) {
 		}
 		t.Logf("%s: %.2f", m.name, mean)
 		assert.Greater(t, mean, 0.9, m.name)
+	}
+}
+
+// A large job's reports are seconds apart, so its new leader has no time to search from the lowest rung.
+func TestAColdReadSoonFillsALargeStore(t *testing.T) {
+	for _, c := range []struct {
+		storeModel
+		window time.Duration
+	}{
+		{storeModel{"2,048 nodes", 2048, 40e9, 256, 20e9, 1e9, 0, 0}, 4 * time.Second},
+		{storeModel{"2,048 nodes and slow requests", 2048, 40e9, 256, 20e9, 0.3e9, 0, 0}, 4 * time.Second},
+		{storeModel{"2,048 nodes and a close knee", 2048, 40e9, 48, 20e9, 1e9, 0, 0}, 4 * time.Second},
+		{storeModel{"2,048 small nodes", 2048, 40e9, 256, 4e9, 0.3e9, 0, 0}, 4 * time.Second},
+		{storeModel{"8,192 nodes", 8192, 300e9, 2048, 17e9, 1e9, 0, 0}, 8 * time.Second},
+		{storeModel{"8,192 nodes and slow requests", 8192, 300e9, 2048, 17e9, 0.3e9, 0, 0}, 8 * time.Second},
+		{storeModel{"8,192 nodes and a close knee", 8192, 300e9, 350, 17e9, 1e9, 0, 0}, 8 * time.Second},
+	} {
+		const seeds = 3
+		mean := 0.0
+		for seed := range uint64(seeds) {
+			drains, turns := newSlots(0), newSlots(0)
+			c.run(drains, seed, c.window, false)
+			turns.beginAt(gateways{all: c.bundles}.firstSlots(slotsOn(drains.best)))
+			mean += c.run(turns, seed, c.window, true) / seeds
+		}
+		t.Logf("%s: %.3f", c.name, mean)
+		// In the last of a few rounds, too few readers are left to fill the store. The model gives them no further requests.
+		lastRound := c.rate / c.link / float64(c.bundles)
+		assert.Greater(t, mean, min(0.9, 1-lastRound), c.name)
 	}
 }

@@ -36,7 +36,7 @@ func (m stripesModel) share(seed uint64) float64 {
 	)
 	g := evenGateways(m.stripes, m.nodes/m.stripes)
 	s, random := newSlots(0), rand.New(rand.NewPCG(seed, 0))
-	s.beginAt(g.firstSlots())
+	s.beginAt(g.firstSlots(0))
 	queued := random.Perm(m.nodes)
 	var streams []*stripeStream
 	elapsed, phase := time.Duration(0), random.IntN(30)
