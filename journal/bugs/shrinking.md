@@ -10,7 +10,9 @@
 
 **A keeper fetched past its room.** The copies of a call that not all ranks have made are of no checkpoint, and stay until another run begins. The simulation found that they were left out of the sum (1 seed in 90).
 
-These two scripts guard the rest:
+These scripts guard the rest:
 
 - `test/privileged/slurm/shrinking-refused.sh`
 - `test/privileged/slurm/keepers-outlive-losses.sh`
+- `test/privileged/slurm/shrunk-chain-comes-back-whole.sh`
+- `test/e2e/launch/shrinks-on-hosts.sh`

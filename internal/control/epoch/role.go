@@ -25,8 +25,8 @@ const (
 )
 
 var (
-	// ErrReleased is the error of a Look by a donor that is no longer needed.
-	ErrReleased = errors.New("the job has gone on in another allocation, which no longer needs this one")
+	// ErrReleased is the error of a Look by a donor that is no longer needed, and of the session of any node that is released.
+	ErrReleased = errors.New("the job has gone on elsewhere, and no longer needs this node")
 	// ErrSilent is that of a successor, for as long as it cannot tell whether the job is running.
 	ErrSilent = errors.New("the allocation that has the job does not answer, and may still be running it; if it has ended, start without --take-over")
 )
