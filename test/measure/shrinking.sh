@@ -1,11 +1,12 @@
 #!/bin/bash
 # What the end of an allocation costs, with --shrink $SHRINK. $NODES nodes in racks of eight each have $MIB that do not compress, and a
 # link of $MBIT each way, or with 0 no limit. The store takes $MB_PER_S. By default, those have Halyard's proportions. $AGENT may be --diskless.
+# The job has drained once before. With $HURRY it has not, and only the gathering is timed.
 # Needs: root, iproute2 libfuse3-dev fuse3 pkg-config
 # shellcheck disable=SC1091,SC2015,SC2086,SC2164 # like the script tests, it has their library
 . "$(dirname "$0")/../lib/lib.sh" own-mounts own-network slowfs
-nodes=${NODES:-64} mib=${MIB:-16} mbit=${MBIT:-400}
-slow_store 1 "${MB_PER_S:-12}"; new_store
+nodes=${NODES:-64} mib=${MIB:-16} mbit=${MBIT:-800}
+slow_store 1 "${MB_PER_S:-24}"; new_store
 mkdir job; cd job
 sed "s/1 << 18/$mib << 17/; s/SLURM_PROCID/KEDGE_RANK/; s/= rank \* WORDS + i/= (rank * WORDS + i) * 0x9E3779B97F4A7C15u/" "$PROGRAMS/slurm-stepper.c" >model.c
 build ./model.c job/model
@@ -24,7 +25,9 @@ KEDGE_AGENT_DIR=$T/\$1 KEDGE_AGENT_SOCKET=$T/\$1.sock KEDGE_AGENT_DOMAIN=rack\$(
 END
 chmod +x shell
 "$K" run --store "$S" --shell "$T/job/shell" --agent "${AGENT:-}" --agent-log agents --hosts "$(seq -s, -f n%g 0 $((nodes - 1)))" \
-  --shrink "${SHRINK:-always}" -- ./model 9 3 >log 2>&1 &
+  --shrink "${SHRINK:-always}" -- ./model 1 3 >log 2>&1 &
+[ -n "${HURRY:-}" ] || within 600 grep -qs '"msg":"durable"' agents || no_setup "no first drain"
+touch go
 [ -z "${HURRY:-}" ] || { within 600 grep -qs 'go after' log; touch "$T/fast"; }
 wait $! || wrong "$(cat log)"
 [ -z "${VERBOSE:-}" ] || cat log

@@ -124,6 +124,17 @@ func Balanced(keepers []Shelf) bool {
 	return true
 }
 
+// MayJoin reports whether keepers that take in a candidate can still be balanced once they are so many.
+func MayJoin(keepers []Shelf, candidate Shelf, wanted int) bool {
+	neighbors := 0
+	for _, s := range keepers {
+		if s.Place.widest() == candidate.Place.widest() {
+			neighbors++
+		}
+	}
+	return len(keepers) < wanted && 2*(neighbors+1) <= wanted
+}
+
 // Recruit returns the candidates in the order in which they should join the keepers. Each comes from the zone that has the
 // fewest so far, and there from the rack that has the fewest. So no domain's loss takes more of them than it must, and no uplink carries more.
 func Recruit(keepers, candidates []Shelf) []Shelf {

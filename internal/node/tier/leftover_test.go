@@ -44,3 +44,20 @@ func TestOnlyACallGivesADisklessPoolWhatTheRanksHaveFreed(t *testing.T) {
 	p.AllCalled()
 	assert.NoError(t, p.Keep(false).Promise(large, 0))
 }
+
+func TestAKeeperHasTheMemoryThatItsRanksHaveLeft(t *testing.T) {
+	p := NewPool(1<<30, noop)
+	t.Cleanup(p.Close)
+	m := newMachine(p, 1<<30)
+	for _, bytes := range []int64{1<<30 - sizing.Margin(1<<30), 0} {
+		p.Claim(map[uint32]Claim{0: {large, affinity.Anywhere}})
+		p.Expect(sizing.Job{Diskless: true})
+		m.job.Store(bytes)
+		_, _ = p.review()
+	}
+	p.Claim(nil)
+	assert.Greater(t, LeftoverOf(p).Room(), int64(1<<29))
+	assert.ErrorIs(t, p.Keep(false).Promise(1<<29, 0), ErrFull)
+	LeftoverOf(p).Forgo(true)
+	assert.NoError(t, p.Keep(false).Promise(1<<29, 0))
+}

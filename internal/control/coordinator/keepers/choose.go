@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -34,6 +35,7 @@ func (ke *Keepers) choose(staying []string, wanted, most uint32, zones map[strin
 			sound = append(sound, shelf)
 		}
 	}
+	line, sound = ke.withWriters(line, sound, int(wanted))
 	count, copies := max(len(line), int(wanted)), max(2, min(int(ke.term.Settings().Copies), racksOf(own)))
 	line = append(line, placement.Recruit(line, sound)...)
 	line = append(line, placement.Recruit(line, doubted)...)
@@ -49,6 +51,20 @@ func (ke *Keepers) choose(staying []string, wanted, most uint32, zones map[strin
 		return nil, fmt.Sprintf("all %d would be keepers", len(own))
 	}
 	return nil, fmt.Sprintf("no %d of its %d nodes are spread evenly enough, and have the room for %d copies of what the store lacks", min(int(max(most, wanted)), len(own)-1), len(own), copies)
+}
+
+// withWriters moves the candidates that are writing to the store into the line, as far as that leaves it room and balance.
+// A leaver's stream ends with its release, and the store would have to take that bundle again.
+func (ke *Keepers) withWriters(line, candidates []placement.Shelf, wanted int) (longer, rest []placement.Shelf) {
+	for _, shelf := range candidates {
+		writes := slices.ContainsFunc(ke.tasks.Of(ke.fleet.Named(shelf.Name)), func(t *tasks.Task) bool { return t.Kind == pb.Task_DRAIN })
+		if writes && placement.MayJoin(line, shelf, wanted) {
+			line = append(line, shelf)
+		} else {
+			rest = append(rest, shelf)
+		}
+	}
+	return line, rest
 }
 
 // suffice reports whether these keepers can have all that is needed, and can go on without any one domain. It also returns their names.

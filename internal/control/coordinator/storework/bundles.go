@@ -64,6 +64,16 @@ func (w *Work) beginBundles(k *pb.Checkpoint, running map[int][]*tasks.Task) {
 		}
 	}
 	levels := w.tasks.Levels()
+	if w.fleet.Keepers.Only() { // any other node's stream would end with its release
+		fill(func(b *pb.Bundle) *fleet.Node {
+			if len(w.copies.OwnHolders(b)) == 0 {
+				return nil
+			} else if n := w.writer(k, b, nil); n != nil && n.Keeper() && w.tasks.SlotFreeFor(n, levels[0]) {
+				return n
+			}
+			return nil
+		})
+	}
 	for _, level := range levels {
 		fill(func(b *pb.Bundle) *fleet.Node {
 			if n := w.writer(k, b, nil); n != nil && w.tasks.SlotFreeFor(n, level) {
