@@ -51,8 +51,8 @@ type Reader struct {
 	// Background is set if no rank waits for the chunks.
 	Background bool
 	// Grace may let a slow holder keep its last chunks for longer than usual.
-	Grace time.Duration
-	Mending    bool // the leader knows that the copy here is damaged
+	Grace   time.Duration
+	Mending bool // the leader knows that the copy here is damaged
 
 	moved       atomic.Bool // since the last try began
 	wantsStore  bool
