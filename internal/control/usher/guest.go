@@ -87,7 +87,8 @@ func (g *Guest) Rest() time.Duration {
 	if g.misses == 0 || g.chosen {
 		return 0
 	}
-	rest := min(mostRest, max(leastRest, answersToBegin*g.latency))
+	least := min(leastRest, timing.Of(g.nodes(), g.Hello.GetSettings()).Lag) // a few hundred more reads trouble no store
+	rest := min(mostRest, max(least, answersToBegin*g.latency))
 	return rest + rand.N(rest/2)
 }
 
