@@ -48,7 +48,7 @@ type smallJob struct {
 }
 
 // queueKeepers has a small job start in time for a large one's stop, unless that has ended by then.
-// It is given the time that `kedge run --chain` would ask for, by the store's rate for a state that does not pack.
+// `kedge run --chain` would go by its own slowest drains. Those take about as long as the unpacked state, or a quarter more with no land.
 func (k kedge) queueKeepers(ctx, large context.Context, deadline time.Time) (*smallJob, error) {
 	racks := make([]int, k.keeperCount())
 	for i := range racks {
@@ -60,7 +60,11 @@ func (k kedge) queueKeepers(ctx, large context.Context, deadline time.Time) (*sm
 	}
 	s := &smallJob{allocation: a, began: make(chan struct{}), ended: make(chan struct{})}
 	ctx, s.cancel = context.WithCancel(ctx)
-	lead := times(1.5, k.site.Store+time.Until(deadline)/10)
+	drain := k.site.Store
+	if k.schedule.OpenWater {
+		drain = times(1.25, drain)
+	}
+	lead := times(1.5, drain+time.Until(deadline)/10)
 	go func() {
 		defer close(s.ended)
 		select {
