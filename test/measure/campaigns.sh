@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs several trials of `kedge bench campaign` side by side, and prints a line for each, with its causes in percent of the node-hours.
-# Each argument has the words of one trial, as in "kedge+keepers --schedule hard". Six need root and about 32 quiet cores.
+# Each argument has the words of one trial, as in "kedge+keepers --schedule hard". They need root, and about eight quiet cores each.
 #
 #   KEDGE   the kedge that runs the trials, in an installed prefix: the one in PATH
 #   DATA    their --data
@@ -25,5 +25,6 @@ for i, trial in enumerate(sys.argv[2:]):
     for r in json.loads(open(f"{sys.argv[1]}/{i}.json").read() or "[]"):
         print(f"{trial}: {r['lost']['node_hours_percent']:.1f} {r['node_hours_percent_without_spares']:.1f} {r['lost']['wall_percent']:.1f};",
               f"{len(r['person_needed'] or [])} {len(r['faults'])} {r['allocations']}; {statistics.median(r['recoveries_s']):.1f} {max(r['recoveries_s']):.1f};",
-              *(f"{r['causes'].get(cause, {}).get('node_hours_percent', 0):.1f}" for cause in causes))
+              *(f"{r['causes'].get(cause, {}).get('node_hours_percent', 0):.1f}" for cause in causes),
+              *(f"at {act['at_s']:.0f} s {act['why']}" for act in r["person_needed"] or []))
 END

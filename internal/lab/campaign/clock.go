@@ -24,8 +24,8 @@ const (
 	granted     = "granted" // N is the number of nodes
 	released    = "released"
 	shrunk      = "shrunk"       // N is the number of nodes that the allocation has left
-	keepersCame = "keepers came" // N is the number of nodes of a small job
-	keepersLeft = "keepers left"
+	keepersCame = "keepers-came" // N is the number of nodes of a small job
+	keepersLeft = "keepers-left"
 	struck      = "struck"  // a fault has taken a node from the job
 	slowed      = "slowed"  // a node has become slow
 	fetched     = "fetched" // a person was needed; N is 1 if the job held no nodes meanwhile

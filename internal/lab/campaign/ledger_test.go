@@ -92,6 +92,24 @@ func TestEveryMomentHasOneCause(t *testing.T) {
 	}
 }
 
+func TestKeepersCountForAsLongAsTheyAreHeld(t *testing.T) {
+	const next = "50 granted 10; 52 launch; 53 started; 54 set-up; 56 restored 2"
+	for events, want := range map[string]struct{ nodeSeconds, stopping, smallJobs float64 }{
+		"12 stopping 2; 22 released;" + next:                                          {180, 80, 0},
+		"12 stopping 2; 13 shrunk 2; 22 released;" + next:                             {108, 26, 0},
+		"12 keepers-came 3; 12 stopping 2; 13 released;" + next + "; 60 keepers-left": {222, 8, 132},
+	} {
+		l, err := story(firstStart + events)
+		require.NoError(t, err)
+		r := &Result{Request: Request{Config: Config{Nodes: 8}}}
+		r.add(l, false)
+		require.InDelta(t, want.nodeSeconds, 3600*r.NodeHours, 1e-6, events)
+		require.InDelta(t, 100*want.stopping/want.nodeSeconds, r.Causes[Stopping].NodeHours, 1e-6, events)
+		require.InDelta(t, 100*want.smallJobs/want.nodeSeconds, r.Causes[SmallJobs].NodeHours, 1e-6, events)
+		require.InDelta(t, 100*(1-2*8/want.nodeSeconds), r.Lost.NodeHours, 1e-6, events)
+	}
+}
+
 func TestASaveIsLostOnlyOnce(t *testing.T) {
 	l, err := story(firstStart + "13 launch; 14 restored 2; 15 step 3; 15 saving 3; 16 launch; 17 restored 2; 18 launch; 19 restored 2")
 	require.NoError(t, err)
