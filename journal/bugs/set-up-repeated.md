@@ -9,6 +9,7 @@ These scripts in `test/e2e/set-up` guard it:
 - `script-with-several-inputs`: one model on two inputs, with the same arguments and key.
 - `script-moves-on-after-crash`: a model that tested the feature found a stale recall here. The script tried each input once, so the relaunch began with the next. A program that a script starts is now remembered only by `KEDGE_INPUT`.
 - `code-changes-unseen`: the same model found three more. A program with no build ID was summed without the first values of its variables, and neither a library nor a module counted if the set-up itself loaded it.
+- `spare-recalls-set-up`, in `test/privileged/slurm`: the same under `srun`.
 - `dropped`: a second crash, a rollback, and `kedge relaunch`.
 - `each-language-recalls`: Fortran, Python and Go lose a node.
 - `losing-costs-only-time`: a cap that is too small, a state that grows into the room, and a power cut.

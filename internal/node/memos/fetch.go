@@ -48,7 +48,7 @@ func (t *try) why() string {
 // isDue reports whether a fetch from address may start.
 func (t *try) isDue(address string) bool {
 	failedOnItsWay := t.ended() && t.err != nil && !errors.Is(t.err, tier.ErrFull)
-	return t == nil || failedOnItsWay && (address != t.address || time.Since(t.endedAt) > retryAfter)
+	return t == nil || failedOnItsWay && (address != t.address || time.Since(t.endedAt) >= retryAfter)
 }
 
 // nextFetch returns nil if there is nothing for so many fetchers to do. The leader lists the urgent orders first.
@@ -80,6 +80,7 @@ func (s *Shelf) startFetches() {
 			} else {
 				m.Drop()
 				s.Log.Info("a remembered set-up was not fetched", "rank", n.rank, "error", err)
+				time.AfterFunc(retryAfter, s.retry)
 			}
 			s.fetchers--
 			s.startFetches()
@@ -87,6 +88,15 @@ func (s *Shelf) startFetches() {
 				s.Notify()
 			}
 		}()
+	}
+}
+
+// retry does not wait for orders, which a job that is between checkpoints does not get.
+func (s *Shelf) retry() {
+	s.Lock()
+	defer s.Unlock()
+	if s.Life.Err() == nil {
+		s.startFetches()
 	}
 }
 

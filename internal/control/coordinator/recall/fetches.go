@@ -89,10 +89,11 @@ func (re *Recaller) planFetches() {
 	}
 	for _, set := range re.sets {
 		for _, h := range set.holders {
-			partners := re.roles.Partners(h.node)
-			i := slices.IndexFunc(partners, (*fleet.Node).Live)
-			if lone := set.lone(h.Own); len(lone) > 0 && i >= 0 {
-				plan[partners[i]] = append(plan[partners[i]], &pb.MemoFetch{Set: h.Set, Ranks: lone, DataAddress: h.node.Hello().DataAddress})
+			lone := set.lone(h.Own)
+			if len(lone) == 0 {
+				continue
+			} else if to := re.partner(h.node); to != nil {
+				plan[to] = append(plan[to], &pb.MemoFetch{Set: h.Set, Ranks: lone, DataAddress: h.node.Hello().DataAddress})
 			}
 		}
 	}
@@ -102,6 +103,19 @@ func (re *Recaller) planFetches() {
 			n.Touch()
 		}
 	}
+}
+
+// partner returns the node that copies n's memos, or nil. It stays the same for as long as it is well. Nodes get
+// new partners once their state's size is known, which is just when these copies are under way.
+func (re *Recaller) partner(n *fleet.Node) *fleet.Node {
+	own := notesOf(n)
+	if own.partner == nil || !own.partner.Live() || re.fleet.Sick(own.partner) {
+		partners := re.roles.Partners(n)
+		if own.partner = nil; slices.ContainsFunc(partners, (*fleet.Node).Live) {
+			own.partner = partners[slices.IndexFunc(partners, (*fleet.Node).Live)]
+		}
+	}
+	return own.partner
 }
 
 // bring returns the fetches that give n the memos of these ranks.

@@ -37,6 +37,7 @@ type Recaller struct {
 type notes struct {
 	report  *pb.MemoReport // its last, even while it is down
 	fetches []*pb.MemoFetch
+	partner *fleet.Node
 }
 
 func notesOf(n *fleet.Node) *notes { return fleet.Notes[notes](n) }

@@ -2,6 +2,7 @@ package recall
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -101,6 +102,32 @@ func TestASpareReadsAheadWhatALostNodeHad(t *testing.T) {
 	l.lose(slices.IndexFunc(l.nodes, func(n *fleet.Node) bool { return n.Hello().DataAddress == first.DataAddress }))
 	l.step()
 	require.Empty(t, l.Orders().Whole, "both holders have gone")
+}
+
+func TestACopyThatIsUnderWayKeepsItsTarget(t *testing.T) {
+	l, set := newLeader(9, 1), &pb.MemoSet{Launch: 10, Run: 1, Size: 8}
+	targets := func() map[string]*fleet.Node {
+		l.step()
+		found := map[string]*fleet.Node{}
+		for _, n := range l.nodes {
+			for _, fetch := range l.Fetches(n) {
+				found[fetch.DataAddress] = n
+			}
+		}
+		return found
+	}
+	for i := range 8 {
+		l.Take(l.nodes[i], holding(set, block(i, 1)))
+	}
+	before := targets()
+	for i, n := range l.nodes {
+		l.fleet.Hear(n, &pb.Up{Report: &pb.Report{Runs: []*pb.RunReport{{StateBytes: int64(i*5%9+1) << 30}}}}, l.term.Now())
+	}
+	l.roles.PlaceAgain()
+	after := targets()
+	require.Len(t, after, 8)
+	require.True(t, slices.ContainsFunc(l.nodes[:8], func(n *fleet.Node) bool { return l.roles.Partners(n)[0] != before[n.Hello().DataAddress] }))
+	require.True(t, maps.Equal(before, after))
 }
 
 func TestTwoProgramsOfOneLaunchDropTheMemos(t *testing.T) {
