@@ -234,7 +234,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		o.Removed, o.SigwatchSignalled = r.site.limit.Removed(), r.site.slurm.Signalled()
 		begun := s.History().Launches > 0 || r.AsKeepers
-		if !begun {
+		if !begun && !r.TakeOver && r.site.agents != nil && facts.WithKeepers(o.Status) && followKeepers(ctx, r.site, o.Status) { // the first look has missed them
+			return Result{}, errServed
+		} else if !begun {
 			if err := r.site.checkFree(o.Status); err != nil {
 				return Result{}, err
 			}
@@ -328,6 +330,9 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			announceOffer(ctx, r, s, d, ended, posted)
 			background.Go(func() { outcome <- r.handOver(ctx, last, posted, d.HandOver) })
 			handedOver = outcome
+			if parting := s.History().Parting; parting != nil && parting.Requeue && r.Requeue {
+				go r.requeueAtTerm(ctx, *parting)
+			}
 		}
 		if d.Err != nil || d.Result != nil {
 			return *cmp.Or(d.Result, &Result{}), d.Err
