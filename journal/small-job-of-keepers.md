@@ -34,6 +34,8 @@ The keepers could have recorded the finish themselves. But then the job's script
 - A model that tested it lost a checkpoint with one stall. The large job was released within 0.2 s, the keepers' launcher saw no status in that time, and then took its own allocation for a rival and left. A successor with a model cannot miss that, since its donors stay until it has resumed. So the donors of keepers now stay until the keepers' launcher has spoken, and whatever ends it before then leaves the job with them.
 - The keepers' launcher repeated its bid only while all of its nodes were there, so the loss of one ended it after all.
 - A next job whose first look, of one second, missed the keepers' leader found the store in use, and went back to the queue. A store that keepers are filling makes that likely. It now asks the store and Slurm too, and begins again if it meets them later.
+- In the first measurements no keepers were submitted at all. The estimate of a drain rose by a fifth in one step, which took the stop from beyond the time for the call to the past. They are now called at the stop at the latest, and can take over in the middle of the last drain.
+- A job that started just as drained keepers left waited 34 to 64 s for them to return. A successor now names no donor if the lease says that the other allocation has ended in order.
 - Once the job was ceded, the keepers' agents left the lobby one by one, and the old leader then called the rest too few. Their launcher could have ended at that word. The simulation found it in seed 65.
 - Keepers that only just had the room were accepted, and refused after the job had stopped. Room is no longer judged anew from the stop on.
 - Keepers were first refused whenever they had less than 1.5 drains left. A stall of the store in the last minutes would then have stopped the job and barred its only way out. Any that outlast the job now count.

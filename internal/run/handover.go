@@ -120,6 +120,9 @@ func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
 	r.guest = true
 	defer func() { r.guest, r.last = false, nil }()
 	lobby := supervisor.NewLobby(r.supervision(), r.site.shape, r.predecessor, r.chain.follows(), time.Now())
+	if r.site.keepers != "" {
+		lobby.FollowKeepers()
+	}
 	var g supervisor.Glimpse
 	for enquired := (time.Time{}); ; {
 		var err error

@@ -116,7 +116,7 @@ func passTo(claim *pb.Ledger, allocation string) {
 // died in a drain, with anything that it could have saved. That holds even if this agent never saw it alive.
 func (w *Watcher) keepDonors(claim *pb.Ledger) {
 	undrained := len(claim.Unfinished) > 0 || claim.Job != "" && claim.Floor == 0
-	died := claim.Handover == nil && w.role == heir
+	died := claim.Handover == nil && w.role == heir && !w.lease.GetEnded()
 	if died || claim.Handover != nil {
 		unasked := claim.Handover.GetUnasked() || w.role != owner
 		passTo(claim, w.Hello.Allocation)

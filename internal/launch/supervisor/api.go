@@ -45,6 +45,7 @@ type Config struct {
 	Blames                        []*pb.Blame   // as in its History
 	Keeping                       *Keeping      // nil unless this allocation is a job of keepers
 	CallsKeepers                  bool          // it is to submit such a job
+	MayShrink                     bool          // if none comes
 	KeepersAhead                  time.Duration // of the time at which it would stop to drain; 0: a few margins
 }
 

@@ -105,6 +105,9 @@ func (s *supervisor) passOn() bool {
 		return awaitKeepers(s)
 	} else if !goesOn {
 		return false
+	} else if s.heir() == "" && expectsKeepers(s) {
+		urgeDrain(s)
+		return true
 	}
 	switch heir := s.heir(); {
 	case heir != "" && s.unclosed(s.run()) && s.Now.Sub(s.since) < s.NodeWait && !s.stop.late(s.Observation):

@@ -2,6 +2,9 @@ package supervisor
 
 import (
 	"cmp"
+	"os"
+	"slices"
+	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/format/pb"
@@ -21,9 +24,9 @@ type standby struct {
 	end        time.Time     // zero if it has no limit
 	gather     time.Duration // until it would have every checkpoint
 	seen       time.Time
-	leader     telling // that last showed it
-	refusal    string  // the last that was reported
-	called     bool    // one has been asked for
+	leader     telling   // that last showed it
+	refusal    string    // the last that was reported
+	awaited    time.Time // one that has been asked for, until then
 }
 
 // follow gives the keepers time to find a new leader. One that has shown them is believed at once when it no longer does.
@@ -89,13 +92,25 @@ func prepareForKeepers(s *supervisor) {
 	if stop.overtime(s.Now) && s.phase == running {
 		urgeDrain(s)
 	}
-	if !s.CallsKeepers || stop.keepers.called || s.phase != running || stop.reason != "" || stop.keepers.allocation != "" {
+	if !s.CallsKeepers || !stop.keepers.awaited.IsZero() || s.phase != running || stop.keepers.allocation != "" {
 		return
 	}
-	if ahead := cmp.Or(s.KeepersAhead, waits.KeepersAhead(stop.margin())); stop.due(s.Now.Add(ahead), s.pulse.longest) {
-		// A drain may be found to take longer by the time that they start.
-		stop.keepers.called, s.out.CallKeepers = true, stop.deadline.Sub(s.Now)+2*stop.lastDrain()+stop.margin()
+	// A stop can come with no notice, as by a signal, or if a drain turns out to take longer.
+	ahead := cmp.Or(s.KeepersAhead, waits.KeepersAhead(stop.margin()))
+	near, here := stop.reason == "" && stop.due(s.Now.Add(ahead), s.pulse.longest), stop.requeue && !stop.isProvisional()
+	if near || here { // a drain may be found to take longer still by the time that they start
+		stop.keepers.awaited, s.out.CallKeepers = s.Now.Add(ahead), stop.deadline.Sub(s.Now)+2*stop.lastDrain()+stop.margin()
 	}
+}
+
+// expectsKeepers reports whether a job that has stopped should drain where they can still take over. An allocation that
+// could shrink instead gives them only the time that they were to have.
+func expectsKeepers(s *supervisor) bool {
+	k := s.stop.keepers
+	onTheirWay := !k.awaited.IsZero() && k.seen.IsZero() && k.refusal == "" && (s.Now.Before(k.awaited) || !s.MayShrink)
+	undisturbed := !slices.ContainsFunc(s.Signals, func(signal os.Signal) bool { return signal != syscall.SIGUSR1 }) && s.Now.Before(s.stop.deadline)
+	drains := facts.Undrained(s.last) && s.headway.Still(s.Now, s.since) < min(s.NodeWait, waits.StillLimit)
+	return onTheirWay && undisturbed && drains && goesToKeepers(s)
 }
 
 // urgeDrain wakes a drain that rests. Once the job has ended, it also has the newest checkpoint go first.

@@ -155,6 +155,26 @@ func TestHowAJobLeavesItsKeepers(t *testing.T) {
 	}
 }
 
+func TestKeepersThatAreLateTakeOverInTheLastDrain(t *testing.T) {
+	for name, c := range map[string]struct {
+		mayShrink bool
+		late      time.Duration
+		offers    int
+	}{"soon": {true, time.Minute, 1}, "too late": {true, 10 * time.Minute, 0}, "with no other way": {false, 10 * time.Minute, 1}} {
+		w := newLarge(t, Config{CallsKeepers: true, MayShrink: c.mayShrink})
+		signal(w, syscall.SIGUSR1)
+		obey(w)
+		for range c.late / stepTime {
+			w.state.Drain.BytesDone++
+			w.clock = w.clock.Add(stepTime)
+			w.step(nil)
+		}
+		standByFor(w)
+		w.step(nil)
+		require.Equal(t, c.offers, w.offers, name)
+	}
+}
+
 func TestASuccessorWithAModelGoesBeforeKeepers(t *testing.T) {
 	w := inOvertime(t)
 	w.state.Successors = append(w.state.Successors, &pb.Successor{Allocation: "c", Ready: true})

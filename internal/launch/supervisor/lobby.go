@@ -62,6 +62,7 @@ type Lobby struct {
 	halt    *int64 // in its first status
 
 	mostUp                  int
+	fromKeepers             bool      // the job was last seen with some
 	stoodBy                 bool      // these are keepers, and have been accepted
 	refused                 time.Time // or since when they have been refused
 	joined, asked, orphaned time.Time
@@ -72,6 +73,9 @@ type Lobby struct {
 func NewLobby(c Config, site Shape, from string, chained bool, now time.Time) *Lobby {
 	return &Lobby{config: c, shape: site, chained: chained, from: from, joined: now, hopeful: now}
 }
+
+// FollowKeepers takes in that keepers had the job before the first glimpse.
+func (l *Lobby) FollowKeepers() { l.fromKeepers = true }
 
 // From returns the allocation that has the job, if that is known.
 func (l *Lobby) From() string { return l.from }
@@ -91,7 +95,10 @@ func (l *Lobby) Decide(g Glimpse) (e Entry) {
 	if !ours && l.config.Keeping == nil && facts.WithKeepers(g.Status) && l.from != g.Status.Allocation { // they have it for whoever comes
 		l.from, l.halt, l.chained, l.hopeful = g.Status.Allocation, nil, false, g.Now
 	}
+	l.fromKeepers = l.fromKeepers || !ours && facts.WithKeepers(g.Status)
 	switch {
+	case ours && l.fromKeepers && g.Status.Handover == nil: // they have drained and gone, and ran no model
+		return Entry{Enter: true}
 	case ours && (l.Doubts(g.Status) == "" || l.config.Keeping != nil): // keepers launch nothing, so no doubt holds them back
 		return Entry{Enter: true} // even after a signal, since there may be checkpoints to drain
 	case len(g.Signals) > 0:
