@@ -87,9 +87,7 @@ var storedChunks = idle.List[[]byte]{New: func() *[]byte { return new([]byte) }}
 // StreamPacked is Stream for chunks as the file has them, unverified. A visit gets an ErrCorrupt if the file ends before its chunk does.
 // The bytes last only until the visit returns.
 func (l *Layout) StreamPacked(src Source, refs []Ref, workers int, visit func(ref Ref, p Packed, short error) error) error {
-	refs = slices.SortedFunc(slices.Values(refs), func(a, b Ref) int {
-		return cmp.Compare(l.Places[a].Offset, l.Places[b].Offset)
-	})
+	refs = l.InOrder(refs)
 	group, failed := errgroup.WithContext(context.Background())
 	group.SetLimit(workers)
 	read := func(run []Ref, bytes int64) error {
@@ -124,6 +122,11 @@ func (l *Layout) StreamPacked(src Source, refs []Ref, workers int, visit func(re
 		refs = refs[n:]
 	}
 	return cmp.Or(group.Wait(), err)
+}
+
+// InOrder returns the refs in the order in which a stream begins their visits.
+func (l *Layout) InOrder(refs []Ref) []Ref {
+	return slices.SortedStableFunc(slices.Values(refs), func(a, b Ref) int { return cmp.Compare(l.Places[a].Offset, l.Places[b].Offset) })
 }
 
 // neighbours returns how many of the first refs lie end to end, and their size.

@@ -56,14 +56,19 @@ func (c *Console) Archive(ctx context.Context, choice Choice, location string) e
 		}
 		return k.Record() == nil
 	})
-	if len(chosen) == 0 {
-		return errors.Join(failures...)
+	if len(chosen) == 0 && len(failures) == 0 {
+		failures = append(failures, errcode.New(errcode.Invalid, "the store has no pin, and its rule keeps nothing for a period; leave out --kept to archive the newest checkpoint"))
 	}
 	to, err := Open(ctx, Options{Store: location, Timeout: c.Timeout, Err: c.Err})
 	if err != nil {
 		return err
 	}
 	defer to.Close()
+	if len(chosen) == 0 { // an archive that exists must still learn of a reset or a rollback
+		if exists, _, err := ledger.Exists(ctx, to.client.Store()); !exists {
+			return errors.Join(append(failures, err)...)
+		}
+	}
 	archived, unwritten := c.fill(ctx, to, listing.Ledger, chosen, choice.IDs)
 	text := ""
 	for _, k := range archived {
@@ -102,9 +107,6 @@ func (choice Choice) among(listing stored.Listing) ([]*stored.Checkpoint, error)
 		isKept := k.Info.Pinned || byRule
 		return !slices.Contains(ids, k.Info.Id) && (!choice.Kept || !isKept)
 	})
-	if len(chosen) == 0 {
-		return nil, errcode.New(errcode.Invalid, "the store has no pin, and its rule keeps nothing for a period; leave out --kept to archive the newest checkpoint")
-	}
 	return chosen, nil
 }
 

@@ -106,15 +106,26 @@ type chunkRoom struct{ raw, packed [bundle.ChunkBytes]byte }
 
 var chunkRooms = sync.Pool{New: func() any { return new(chunkRoom) }}
 
+// turn is a chunk's to be written.
+type turn struct{ comes, ends chan struct{} }
+
 // repack writes a bundle's file anew from chunks that have decoded to their hashes. It compresses those that a hurried drain left raw.
+// It keeps their order, so that two commands at once write the same file, and neither spoils a read of the other's.
 func repack(layout *bundle.Layout, src bundle.Source, w io.Writer, id uint64, workers int, read func(int64)) error {
 	out, header := bufio.NewWriter(w), bundle.Header(id)
 	written, end := bundle.Layout{Index: layout.Index, Places: map[bundle.Ref]bundle.Place{}}, int64(len(header))
 	if _, err := out.Write(header); err != nil {
 		return err
 	}
-	var writing sync.Mutex
-	if err := layout.StreamPacked(src, layout.Index.Refs(), workers, func(ref bundle.Ref, p bundle.Packed, short error) error {
+	refs, turns := layout.InOrder(layout.Index.Refs()), map[bundle.Ref]turn{}
+	last := make(chan struct{})
+	close(last)
+	for _, ref := range refs {
+		turns[ref] = turn{comes: last, ends: make(chan struct{})}
+		last = turns[ref].ends
+	}
+	if err := layout.StreamPacked(src, refs, workers, func(ref bundle.Ref, p bundle.Packed, short error) error {
+		defer func() { <-turns[ref].comes; close(turns[ref].ends) }()
 		if short != nil {
 			return short
 		}
@@ -127,8 +138,7 @@ func repack(layout *bundle.Layout, src bundle.Source, w io.Writer, id uint64, wo
 			chunk, _ = bundle.Pack(chunk.Bytes(), room.packed[:], nil) // it then stays raw
 		}
 		read(int64(layout.Index.Len(ref)))
-		writing.Lock()
-		defer writing.Unlock()
+		<-turns[ref].comes
 		written.Places[ref] = bundle.Place{Offset: end, Form: chunk.Form()}
 		end += int64(len(chunk.Bytes()))
 		_, err = out.Write(chunk.Bytes())
