@@ -67,6 +67,13 @@ func (e *endings) choose(w *watcher, saved marks, key string) error {
 				"when it resumes, put the file back under that name first, or it would pack an empty one. If it does not, make the directory %s", output, gone)
 		}
 	}
+	for output, begins := range w.saved.Emptied {
+		if w.matcher.isOutput(output) {
+			if err := chooseEmptied(w, saved, key, output, begins); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 
@@ -103,8 +110,10 @@ func (e *endings) settled() error {
 // release follows the save of a later set.
 func (e *endings) release(restored *record) {
 	if e.months = nil; restored != nil {
-		for output, month := range restored.Ended {
-			os.Remove(signOf(output, "missed", month))
+		for _, months := range []marks{restored.Ended, restored.Emptied} {
+			for output, month := range months {
+				os.Remove(signOf(output, "missed", month))
+			}
 		}
 	}
 }

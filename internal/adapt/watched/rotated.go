@@ -22,6 +22,7 @@ type rotations struct {
 	held     map[string]*os.File
 	launched map[uint64]mark     // what each was when the launch began, by inode
 	outlived map[string][]string // by a set's key: the outputs that were held, and have left since
+	glimpses map[string]glimpse  // by a set's key
 }
 
 // look follows a listing of the sets.
@@ -35,6 +36,9 @@ func (r *rotations) look() (err error) {
 		_, isListed := slices.BinarySearch(paths, path)
 		if gone, replaced := unlisted == nil && !isListed, unseen == nil && !os.SameFile(was, now); gone || replaced {
 			delete(r.held, path)
+			for _, g := range r.glimpses {
+				delete(g.marks, path)
+			}
 			err = cmp.Or(err, r.node.lister.list()) // a set may have come just before the move
 			err = cmp.Or(err, r.node.endings.left(r.node, path, r.keep(path, f)))
 			delete(r.node.marked, path) // a new file may now get its inode's number
@@ -50,6 +54,7 @@ func (r *rotations) look() (err error) {
 			}
 		}
 	}
+	r.glimpseSets()
 	return cmp.Or(err, r.node.endings.settled())
 }
 
@@ -62,7 +67,7 @@ func (r *rotations) cover(key string) (against string, err error) {
 	if unkept := r.node.spares.cover(key, r.node.marks); unkept != nil {
 		against = unkept.Error() // there may be room for a later set
 	}
-	r.node.spares.ended = endedAt(r.node, key)
+	r.node.spares.ended, r.node.spares.emptied = endedAt(r.node, key), r.emptiedAfter(key)
 	return against, nil
 }
 

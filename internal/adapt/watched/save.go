@@ -37,6 +37,7 @@ type record struct {
 	Foreign    bool          `json:"foreign,omitempty"` // the job did not write the set, so --prune leaves it
 	Marks      marks         `json:"lengths"`
 	Ended      marks         `json:"ended,omitempty"`      // the months that left their names just after the set: see ended.go
+	Emptied    marks         `json:"emptied,omitempty"`    // and how those began that were emptied just after it: see emptied.go
 	Finished   marks         `json:"finished,omitempty"`   // the outputs that were taken to be finished files of a series
 	Superseded []string      `json:"superseded,omitempty"` // the labels of the sets that --prune may not yet have deleted
 	Model      struct {
@@ -130,7 +131,8 @@ func (w *watcher) discard() {
 func (w *watcher) commit(o order) (report, error) {
 	defer w.discard()
 	saved := record{Version: recordVersion, Patterns: savedPatterns{w.Restart, w.OutputFiles()}, Step: o.Step, Label: o.Label,
-		Slices: w.staged.slices, Dirs: w.staged.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: w.spares.marks, Ended: w.spares.ended, Superseded: o.Superseded}
+		Slices: w.staged.slices, Dirs: w.staged.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: w.spares.marks, Ended: w.spares.ended,
+		Emptied: w.spares.emptied, Superseded: o.Superseded}
 	if saved.Model.Read = o.Read; !w.Flushed && !w.spares.needless {
 		saved.Finished = w.unproven
 	}

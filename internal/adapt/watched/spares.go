@@ -31,6 +31,7 @@ type spares struct {
 	of       map[string][]*spare // by output, oldest first
 	marks    marks               // of the set that is about to be saved
 	ended    marks               // and of the months that ended at it
+	emptied  marks               // or were emptied after it
 	needless bool                // the program has exited with 0
 }
 

@@ -74,7 +74,7 @@ func (r *record) respell(m matcher) {
 	for i, dir := range r.Dirs {
 		r.Dirs[i] = respelled(dir)
 	}
-	for _, saved := range []*marks{&r.Marks, &r.Ended, &r.Finished} {
+	for _, saved := range []*marks{&r.Marks, &r.Ended, &r.Emptied, &r.Finished} {
 		all := marks{}
 		for path, at := range *saved {
 			all[respelled(path)] = at

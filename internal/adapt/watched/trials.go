@@ -25,7 +25,7 @@ type restoredOutput struct {
 	first    rowStart // the first record that was cut
 	further  []string // the keys of those after it
 	finished bool     // the checkpoint took it for a finished file of a series, which has no rows in any buffer
-	bare     bool     // its saved bytes have no record, so it may have been made after the set, and be made again
+	bare     bool     // it was emptied after the set, or its saved bytes have no record, so the program may make it again
 }
 
 // note comes before the rewind, and notes the records that are about to be cut.
@@ -48,7 +48,8 @@ func (t *trials) note(all marks, key string) (err error) {
 		}
 		// The rewind reports a file that cannot be read.
 		firstRecord, _ := fileOf(t.node.matcher, path).eachRecord(0, func(rowStart) bool { return false })
-		o.bare = m.Bytes > 0 && firstRecord >= m.Bytes
+		_, wasEmptied := t.node.saved.Emptied[path]
+		o.bare = m.Bytes > 0 && (firstRecord >= m.Bytes || wasEmptied)
 		_, _ = fileOf(t.node.matcher, path).eachRecord(m.Bytes, func(r rowStart) bool {
 			if r.key > key && o.first.key == "" {
 				o.first = r

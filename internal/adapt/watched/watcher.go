@@ -82,7 +82,7 @@ func newWatcher() *watcher {
 	w := &watcher{news: make(chan struct{}, 1), signing: make(chan struct{}, 1), verdicts: map[string]verdict{}, searches: map[string]searches{}, rewound: map[string]int64{}}
 	w.connect = func(o client.Options) (keeper, error) { return client.Open(o) }
 	w.processes = func() []string { return processesOf(w.Run) }
-	w.rotations = rotations{node: w, held: map[string]*os.File{}, launched: map[uint64]mark{}, outlived: map[string][]string{}}
+	w.rotations = rotations{node: w, held: map[string]*os.File{}, launched: map[uint64]mark{}, outlived: map[string][]string{}, glimpses: map[string]glimpse{}}
 	w.spares.of, w.spans = map[string][]*spare{}, spans{}
 	w.begun = make(chan struct{}, 1)
 	w.vacate = w.awaitLeavers

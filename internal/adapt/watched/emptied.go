@@ -1,0 +1,81 @@
+package watched
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
+)
+
+// A program may pack a month just after a set, and then empty the file in place. Holding the file open keeps none of those rows.
+// So the watcher only notes how each output begins when it first sees a set. If an output no longer begins so
+// when that set is saved, the restore asks whether the program packs it again.
+
+// glimpse has the marks of the outputs with records of a set, from when the set was seen to have so many files.
+type glimpse struct {
+	files int
+	marks marks
+}
+
+// glimpseSets follows a listing.
+func (r *rotations) glimpseSets() {
+	sets := r.node.lister.sets
+	maps.DeleteFunc(r.glimpses, func(key string, g glimpse) bool { return g.files != len(sets[key].paths)+len(sets[key].markers) })
+	for key, c := range sets {
+		if _, isKnown := r.glimpses[key]; isKnown {
+			continue
+		}
+		g := glimpse{len(c.paths) + len(c.markers), marks{}}
+		for path := range r.held {
+			// A file that is emptied between these two calls has no early record, or gives no mark.
+			m, _, err := markOf(path, stampOf(path).Bytes)
+			if first := fileOf(r.node.matcher, path).firstKey(); err == nil && m.Bytes > 0 && first != "" && first <= key {
+				g.marks[path] = m
+			}
+		}
+		r.glimpses[key] = g
+	}
+}
+
+// emptiedAfter returns how those outputs began that have been emptied since a set, and have none of its rows now.
+func (r *rotations) emptiedAfter(key string) marks {
+	emptied := marks{}
+	for output, m := range r.glimpses[key].marks {
+		if !m.describes(output) && fileOf(r.node.matcher, output).lastRecord(r.node.spares.marks[output].Bytes).key == "" {
+			emptied[output] = m
+		}
+	}
+	return emptied
+}
+
+// chooseEmptied settles the mark of such an output for a restore. A month that its user has put back once is put back at every launch.
+func chooseEmptied(w *watcher, saved marks, key, output string, begins mark) error {
+	dir, _ := sparesDir(output)
+	spares, _ := sparesIn(dir) // the mending reports what cannot be read
+	missed, gone, sources := signOf(output, "missed", begins), signOf(output, "gone", mark{}), []string{output}
+	if exists(missed) {
+		sources = append(sources, spares...)
+	}
+	at := slices.IndexFunc(sources, begins.describes)
+	if at < 0 && (exists(gone) || !exists(output)) {
+		return nil
+	} else if at < 0 {
+		return errcode.New(errcode.Mismatch, "the program emptied %s just after this set. If it packs that file again when it resumes, put the file back "+
+			"under that name first, or it would pack an empty one. If it does not, make the directory %s. "+
+			"A program that removes the file once it is packed needs neither", output, gone)
+	}
+	f, _, err := open(sources[at])
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	end, unread := fileOf(w.matcher, output).scan(f, 0, func(r rowStart) bool { return r.unclear || r.key <= key })
+	month, _, unmarked := markOf(sources[at], end)
+	allowance := int64(math.MaxInt64)
+	saved[output] = month.further(sources[at], &allowance)
+	return cmp.Or(unread, unmarked, makeSparesDir(missed), vfs.Sync(filepath.Dir(missed)))
+}
