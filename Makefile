@@ -82,7 +82,7 @@ test-privileged test-upgrade: test-%:
 FAULTS ?= damage shrink shrink-diskless shrink-troubled hand-over-kill hand-over hand-over-diskless read-ahead read-ahead-reshard \
   grey-two-racks grey-loss-5 grey-thin grey-flapping grey-deaf grey-all-thin lasting-cut-rack lasting-dead-disk lasting-refused-node \
   smooth smooth-diskless diskless-tight diskless-repair kill-rack freeze-agent freeze-leader cut-rack wipe-rack old-disk-rack power-cut \
-  kill-store full-store two-racks one-rack rows row-stays-down repair loss-in-repair outputs full-cap purge operator recover fork unrestored pins exit-status bad-node set-up fewer-nodes hung-disk \
+  kill-store full-store two-racks one-rack rows row-stays-down repair loss-in-repair outputs full-cap purge operator recover fork unrestored pins exit-status bad-node set-up fewer-nodes silence-after-stalls hung-disk \
   keeper-job keeper-job-troubled full-nodes lent-cores reshard by-value thinning-steps blow-ups watch third-power-cut third-diskless
 test-faults: all
 	test/run/sandbox bin/kedge chaos run --parallel $(TEST_JOBS) $(FAULTS)

@@ -131,6 +131,7 @@ func scenarios() []scenario {
 		scenario{name: "bad-node", script: badNode, layout: []int{2, 2, 2}, bytes: 256 << 10},
 		scenario{name: "set-up", script: rememberedSetUp, layout: []int{1, 1, 1, 1, 1}, bytes: 256 << 10, defaultCaps: true},
 		scenario{name: "fewer-nodes", script: fewerNodes, layout: []int{2, 2, 2}, reshards: true},
+		scenario{name: "silence-after-stalls", script: silenceAfterStalls, layout: []int{3, 3, 3}, bytes: 64 << 10, pace: time.Second},
 		scenario{name: "hung-disk", script: hungDisk, root: true},
 		scenario{name: "slow-disk", script: backToBack(slowDisk), root: true, defaultCaps: true},
 		scenario{name: "slow-partner", script: backToBack(slowLink), defaultCaps: true},
