@@ -17,7 +17,7 @@ func silenceAfterStalls(r *runner) {
 	r.settle()
 	others := r.except(r.voters())
 	cutOff, frozen := others[0], others[len(others)-1]
-	for _, stall := range []time.Duration{1200 * ms, 1200 * ms, 2200 * ms, 3200 * ms} {
+	for _, stall := range []time.Duration{1100 * ms, 1100 * ms, 1100 * ms, 1700 * ms, 2900 * ms} {
 		r.freezeAgent(cutOff)
 		r.freezeAgent(frozen)
 		r.sleep(stall)
