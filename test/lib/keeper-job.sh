@@ -6,8 +6,8 @@ build counted-steps.c job/model
 # With this, an allocation's store takes almost nothing.
 no_drain=(--agent --drain-rate=10B/s)
 
-# begin NAME FLAG...: starts `kedge run`, and sets $NAME to its process.
-begin() { "$K" run "${run_flags[@]}" "${@:2}" >"$1.log" 2>&1 & printf -v "$1" %s $!; }
+# begin NAME FLAG...: starts `kedge run`, and sets $NAME to its process. That would give up its last lines if their file stalled, so they go through a pipe.
+begin() { "$K" run "${run_flags[@]}" "${@:2}" > >(cat >"$1.log") 2>&1 & printf -v "$1" %s $!; }
 # large NAME FLAG... and keepers NAME FLAG...: the same, on the hosts NAME1 to NAME4, or to NAME2.
 large() { begin "$1" --hosts "$1[1-4]" "${@:2}" -- ./model 65536; }
 keepers() { begin "$1" --hosts "$1[1-2]" --as-keepers "${@:2}"; }

@@ -192,7 +192,8 @@ func (s *supervisor) lend() {
 		c.refusal = s.HandedOver.Failure
 	}
 	s.stop.follow(s.Observation)
-	pressed := len(s.Signals) > 0 || !s.stop.deadline.IsZero() && s.Now.After(s.stop.deadline.Add(-s.stop.margin()/2))
+	signalled := len(s.Signals) > 0 && !c.withKeepers() // they need no resume, so only a lack of time is a reason to forgo their launcher's word
+	pressed := signalled || !s.stop.deadline.IsZero() && s.Now.After(s.stop.deadline.Add(-s.stop.margin()/2))
 	missed := theirs && slices.Contains(s.Status.MissedDonors, own)
 	if missed {
 		c.missed = cmp.Or(c.missed, s.Now)

@@ -4,14 +4,14 @@
 . "$(dirname "$0")/../../lib/lib.sh" keeper-job
 keepers early
 ends early 0
-said early 'not needed' || wrong "$(logs)"
+says early 'not needed'
 
 large a "${no_drain[@]}" --deadline 100h
 save_up_to a 2
 # refused NAME REASON FLAG...
 refused() {
-  run "${@:3}" >"$1.log" 2>&1 && wrong "$1 was accepted: $(logs)"
-  said "$1" "$2" || wrong "$1 was refused for another reason: $(logs)"
+  run "${@:3}" > >(cat >"$1.log") 2>&1 && wrong "$1 was accepted: $(logs)"
+  says "$1" "$2"
 }
 refused few 'all in one domain' --as-keepers --take-over --hosts 'f[1-2]' --agent '--domain rack'
 refused small 'ask for more nodes' --as-keepers --take-over --hosts 's[1-2]' --agent '--disk 2MiB'
@@ -25,6 +25,6 @@ save_up_to a 3
 keepers k --take-over
 ends a 75
 ends k 0
-run --hosts 'v[1-2]' --fall-back 1 --max-failures 2 -- kedge list >list.log 2>&1 || wrong "$(logs)"
-said list 'going on without --fall-back, --max-failures' || wrong "flags were dropped in silence: $(logs)"
+run --hosts 'v[1-2]' --fall-back 1 --max-failures 2 -- kedge list > >(cat >list.log) 2>&1 || wrong "$(logs)"
+says list 'going on without --fall-back, --max-failures'
 right "only the keepers that would do got the job"

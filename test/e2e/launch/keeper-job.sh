@@ -11,7 +11,7 @@ save_up_to a 3
 ! said a stopping || wrong "keepers that stand by have stopped the job: $(logs)"
 kill -USR1 "$a"
 ends a 75
-said a 'Its checkpoints are with the keepers' || wrong "$(logs)"
+says a 'Its checkpoints are with the keepers'
 rm -r "$T"/hosts/a?
 holds status "[c['state'] for c in j['checkpoints']] == ['saved', 'saved']" || wrong "the keepers lack a kept checkpoint: $("$K" list --store "$S")"
 
@@ -21,11 +21,11 @@ ends k 0
 keepers l --take-over
 ends b 75
 ends l 0
-said l 'step 5\) is durable' || wrong "$(logs)"
+says l 'step 5\) is durable'
 rm -r "$T"/hosts/[bkl]?
 
 touch finish
 large c
 ends c 0
-said c 'from step 5' || wrong "$(logs)"
+says c 'from step 5'
 right "the job went by way of keepers twice"
