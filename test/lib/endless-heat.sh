@@ -13,7 +13,7 @@ chmod +x model
 
 has_logged() { grep -qsE "$1" log; }
 newest_step() { ask list "max(c['step'] for c in j if c['state'] in ('saved', 'durable'))"; }
-# survives_lost_node: the job writes its exit status to ./status.
+# survives_lost_node: the job writes its exit status to ./status. Only the lost node's ranks may move, unless the script sets in_order.
 survives_lost_node() {
   local saved last resumed
   saved=$(within 120 newest_step) || wrong "the job does not save: $(cat log)"
@@ -24,7 +24,8 @@ survives_lost_node() {
   within 120 test -s status && [ "$(cat status)" = 0 ] || wrong "the job does not finish: $(cat status log)"
   resumed=$(grep -oP '^starting at step \K[0-9]+' log | tail -n 1)
   ((resumed >= saved)) || wrong "step $saved was saved, and the job resumed from $resumed: $(cat log)"
-  [ "$(sort places.1 | sed "$(sed -nE 's|.* (\S+) takes the place of (\S+)$|s/ \2$/ \1/|p' log)")" = "$(sort places.2)" ] || wrong "other ranks have moved: $(tail places.? log)"
+  has_logged "launch 2: .* ranks on $(sort -n places.2 | cut -d' ' -f2 | uniq | xargs | sed 's/ /, /g')$" || wrong "the ranks are not where they were placed: $(cat places.2 log)"
+  [ -n "${in_order:-}" ] || [ "$(sort places.1 | sed "$(sed -nE 's|.* (\S+) takes the place of (\S+)$|s/ \2$/ \1/|p' log)")" = "$(sort places.2)" ] || wrong "other ranks have moved: $(tail places.? log)"
   unbroken $last >whole 2>&1 && grep -q "^step $last digest" whole || no_setup "no unbroken run: $(cat whole)"
   grep -qxF "$(grep "^step $last digest" whole)" log || wrong "the job does not end as an unbroken run does: $(cat whole log)"
 }

@@ -2,7 +2,7 @@
 # A killed node and a restore under Intel's MPI, which is in $INTEL, started in the way that $WAY names: ssh, slurm or srun.
 # conda-forge's impi_rt has no headers, so the model is compiled with those of the MPICH in $MPICH, whose binary interface is the same.
 # Needs: root, openssh-server slurm-wlm munge
-# shellcheck disable=SC1091,SC2154 # like the script tests, it has their library
+# shellcheck disable=SC1091,SC2034,SC2154 # like the script tests, it has their library
 export I_MPI_ROOT=${INTEL:?} PATH=$PATH:$INTEL/bin LD_LIBRARY_PATH=$INTEL/lib FI_PROVIDER_PATH=$INTEL/lib FI_PROVIDER=tcp I_MPI_PIN=off I_MPI_WAIT_MODE=1
 export MPIRUN=$INTEL/bin/mpirun MPICC="cc -I${MPICH:?}/include -Wl,--no-as-needed -L$INTEL/lib -lmpi"
 [ "${WAY:?}" != ssh ] || FI_TCP_IFACE=lo I_MPI_HYDRA_IFACE=lo exec bash "$(dirname "$0")/../privileged/launch/mpirun-through-sshd.sh"
@@ -10,6 +10,7 @@ export MPIRUN=$INTEL/bin/mpirun MPICC="cc -I${MPICH:?}/include -Wl,--no-as-neede
 . "$(dirname "$0")/../lib/lib.sh" slurm endless-heat
 launcher=("$MPIRUN")
 [ "$WAY" != srun ] || { launcher=(srun --mpi=pmi2); export I_MPI_PMI_LIBRARY=${PMI2:-/usr/lib/x86_64-linux-gnu/libpmi2.so.0}; }
+[ "$WAY" != slurm ] || in_order=1
 start_slurm 5
 new_store
 export KEDGE_AGENT_MEMORY=128MiB

@@ -1,6 +1,7 @@
 #!/bin/bash
 # The store on a real NFS server, with real clients, each in a kernel of its own. $OPTIONS are the mount's, and $PARTS chooses, in this order, among:
 #   suite  the store's tests, on one client
+#   doctor `kedge doctor` asks for lookupcache=positive just if the mount lacks it
 #   races  two clients create the same names at once, and replace one file
 #   job    a job on three hosts and a spare loses a host, then the server loses power, and then all nodes' disks are wiped
 # It takes about five minutes. First, in the directory $DEBS:
@@ -27,6 +28,12 @@ for host in h1 h2 h3 h4; do mount_on $host; done
 suite() {
   at h1 sh -c "mkdir /shared/tmp; TMPDIR=/shared/tmp $T/store.test -test.v -test.run '${TESTS:-^TestDirectoryConforms}'" >suite.log 2>&1 || wrong "$(grep -v ^=== suite.log)"
   echo "$(grep -c -e '--- PASS' suite.log) tests of the suite pass"
+}
+
+doctor() {
+  at h1 sh -c 'kedge init /shared/doctor && kedge doctor --store /shared/doctor --dir /disk/doctor --sample 4MiB' >doctor.log 2>&1
+  grep 'store mount' doctor.log || wrong "doctor says nothing of the mount: $(cat doctor.log)"
+  if [[ $options == *lookupcache=positive* ]]; then ! grep -q lookupcache=positive doctor.log; else grep -q lookupcache=positive doctor.log; fi || wrong "$(cat doctor.log)"
 }
 
 races() {
@@ -74,5 +81,5 @@ job() {
   grep -v '^rank . saved' log
 }
 
-for part in ${PARTS:-suite races job}; do $part; done
+for part in ${PARTS:-suite doctor races job}; do $part; done
 right "NFS with $options"
