@@ -366,6 +366,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [The split of `internal/launch`](split-of-launch.md) | **Partly.** The parts have moved: [ordered-directories](ordered-directories.md). |
 | [Building at other sites](building-at-sites.md) | Stands |
 | [Real PBS, NFS, ssh and Intel MPI](real-stacks.md) | Record |
+| [Trying set-ups, legs and archives as a user](trying-set-ups-legs-and-archives.md) | Record |
 | [Testing the manual on a newcomer](manual.md) | **Replaced** by [a-guide-and-short-promises](a-guide-and-short-promises.md). |
 | [A short guide, and promises of three sentences](a-guide-and-short-promises.md) | Stands |
 | [A newcomer's port](a-newcomers-port.md) | Record |

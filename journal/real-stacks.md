@@ -16,7 +16,7 @@ Each run computes without end, loses a node with its disk, and resumes on a spar
 | Intel's `mpirun` in Slurm | Right | **Wrong** | The same |
 | Intel's `mpirun` in OpenPBS, through `pbsdsh` | Right | Right | By hand |
 
-The first form of the script compared only digests, and called all of them right. A restore gives a rank its bytes wherever it runs, so a digest cannot show a wrong placement. With the second check, Kedge had planned `n0, n4, n2, n3`, and the ranks ran on `n0, n2, n3, n4`. MPICH had [the same fault](placing-ranks-under-slurm.md). Its cure does not carry over: Intel puts its extra arguments before `--nodelist`, so a prefix of `sh -c` swallows that option.
+The first form of the script compared only digests, and called all of them right. A restore gives a rank its bytes wherever it runs, so a digest cannot show a wrong placement. With the second check, Kedge had planned `n0, n4, n2, n3`, and the ranks ran on `n0, n2, n3, n4`. MPICH had [the same fault](placing-ranks-under-slurm.md). Its cure does not carry over: Intel puts its extra arguments before `--nodelist`, so a prefix of `sh -c` swallows that option. Kedge now keeps the nodes in order for that launcher, and the ranks run where it has planned.
 
 ## OpenPBS
 
@@ -40,8 +40,10 @@ The imitation was right about the node file, and about `qstat -f -F json`. A spa
 | The store's suite, of 15 | 12 pass | 14 pass |
 | 300 races to create one name | One winner each, 155 to 145 | One winner each, 151 to 149 |
 | 600 replacements of one file, each read back | None torn; 21 reads and 2 writes got `ESTALE` | All whole |
-| A job loses a host, then the server loses power, and then all nodes' disks are wiped | Not tried | It saved throughout, drained again within 27 s of the server's power-on, and resumed with the right bytes |
+| A job loses a host, then the server loses power, and then all nodes' disks are wiped | The same, within 32 s | It saved throughout, drained again within 27 s of the server's power-on, and resumed with the right bytes |
 
 The suite's failures had one cause. A client renames a file that is deleted while open to `.nfs` and a number. A listing then shows that name, and the directory cannot be removed yet. Every reader of a listing in the product ignores names that it does not know, so nothing was lost.
+
+After [the fixes](stores-without-links.md#nfs), 14 of the 15 pass on both versions, and none of 600 racing replacements on version 3 got `ESTALE`. The job on version 3 ran then. `kedge doctor` warned of the first mount, and passed the second. The test that is left expects a directory to go while the same client has a file open in it, which NFS cannot do.
 
 The races passed even without `lookupcache=positive`, which shows little: a client's own attempt to create a name refreshes what it remembers of that directory. The option is for a node that only reads. Each round of the races took about a second, since a client that waits for the other's name may list its cache.

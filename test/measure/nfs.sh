@@ -1,10 +1,10 @@
 #!/bin/bash
 # The store on a real NFS server, with real clients, each in a kernel of its own. $OPTIONS are the mount's, and $PARTS chooses, in this order, among:
-#   suite  the store's tests, on one client
 #   doctor `kedge doctor` asks for lookupcache=positive just if the mount lacks it
 #   races  two clients create the same names at once, and replace one file
 #   job    a job on three hosts and a spare loses a host, then the server loses power, and then all nodes' disks are wiped
-# It takes about five minutes. First, in the directory $DEBS:
+#   suite  the store's tests, on one client. `unfinished` fails, since NFS cannot remove a directory in which that client has a file open
+# It takes about ten minutes. First, in the directory $DEBS:
 #   apt-get download linux-image-VERSION-amd64 nfs-kernel-server nfs-common rpcbind libnfsidmap1 libevent-core-2.1-7 libwrap0
 # shellcheck disable=SC1091,SC2015,SC2016,SC2154 # like the script tests, it has their library
 . "$(dirname "$0")/../lib/lib.sh" own-mounts own-network machines
@@ -81,5 +81,5 @@ job() {
   grep -v '^rank . saved' log
 }
 
-for part in ${PARTS:-suite doctor races job}; do $part; done
+for part in ${PARTS:-doctor races job suite}; do $part; done
 right "NFS with $options"
