@@ -93,6 +93,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [An idle cluster that a coupled job does not feel](quiet-cluster.md) | Stands |
 | [A hushed agent](a-hushed-agent.md) | Stands |
 | [A save on full nodes](a-save-on-full-nodes.md) | Stands |
+| [An even beat](an-even-beat.md) | Stands |
 | [A drain that rests](a-drain-that-rests.md) | Stands |
 | [A drain to S3 on the longest beat](a-drain-to-s3-on-one-beat.md) | Stands |
 | [What a slow drain costs a full node](cheap-drain.md) | **Replaced**. The test store's own protocol went with [a-test-store-that-speaks-s3](a-test-store-that-speaks-s3.md). |

@@ -84,6 +84,10 @@ In campaigns a drain wrote its larger bundles two or three times. By reading, th
 though the store took both at the same rate. Nodes now report what the store has taken, and a stream is hedged only if it lags by that measure too.
 That measure alone would hedge bundles of zeros, which wait for the processor. A unit test shows the fault and the fix; no campaign has been run again for it.
 
+A log of the store's writes later showed 7 of 16 bundles written twice in a campaign's last drain. A bundle of under 2 MiB goes in one write, and shows no progress until it ends, so it seemed to need for ever.
+A stream that has shown nothing now counts as nearly through its first write. On 16 nodes of a busy machine that drain went from 12.6 s to 8.6 and 8.9, where the store needs 6.9.
+Most of the rest is the drain that the stop had cancelled: each stream hands the store up to 8 MiB at once, which at a campaign's scale is its whole bundle, and at a site's is nothing.
+
 ## Not built
 Stripes that the nodes cannot see, behind one address, still get blind streams, as the last two rows show. Each stream could watch its own rate and pause on a crowded stripe, as TCP does.
 But a slow link looks the same to it, and the leader would have to tune a rate in place of a count.

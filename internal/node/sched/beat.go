@@ -2,11 +2,7 @@ package sched
 
 import (
 	"context"
-	"syscall"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/tick"
 )
@@ -35,11 +31,11 @@ func Patience(period time.Duration, began time.Time) time.Duration {
 	return min(period, time.Since(began)/ageShare)
 }
 
-// Sleep waits for the beat of Beat(limit), and reports whether ctx is still alive. On a full node, ctx does not cut it short.
+// Sleep waits for the beat of Beat(limit), and reports whether ctx is still alive. On a full node, ctx does not
+// cut it short, and the beat may be the slower one that the node's other workers keep.
 func (s *Scheduler) Sleep(ctx context.Context, limit time.Duration) bool {
 	if s.Full() {
-		for left := unix.NsecToTimespec(int64(tick.Until(Beat(limit)))); nanosleep(&left) == unix.EINTR; {
-		}
+		sleepInCredit(tick.Until(s.tempo.grant(Beat(limit), time.Now())))
 		return ctx.Err() == nil
 	}
 	select {
@@ -49,26 +45,6 @@ func (s *Scheduler) Sleep(ctx context.Context, limit time.Duration) bool {
 		return false
 	}
 }
-
-// nanosleep has the kernel wake the thread on its own core, where a timer would go by way of others. It tells Go that the
-// call blocks. Otherwise Go's monitor would stay awake to find that out, and take a core from a rank at each of the kernel's ticks.
-//
-//go:nosplit
-//go:norace
-func nanosleep(left *unix.Timespec) syscall.Errno {
-	entersyscallblock()
-	_, _, errno := syscall.RawSyscall6(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(left)), uintptr(unsafe.Pointer(left)), 0, 0, 0, 0)
-	exitsyscall()
-	return errno
-}
-
-// Go keeps these two open to other packages. See go.dev/issue/67401.
-
-//go:linkname entersyscallblock runtime.entersyscallblock
-func entersyscallblock()
-
-//go:linkname exitsyscall runtime.exitsyscall
-func exitsyscall()
 
 // Pace finds the slowest beat that keeps a buffer between the agent and a device from running dry, or over.
 type Pace struct {

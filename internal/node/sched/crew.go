@@ -76,7 +76,8 @@ func (w *Worker) Follow() bool {
 
 // Sleep is Scheduler.Sleep.
 func (w *Worker) Sleep(ctx context.Context, limit time.Duration) bool {
-	w.account()
+	// Asked for a thread's time, the kernel sees that its slice is over. Before the sleep, the rank would get the core just then.
+	defer w.account()
 	return w.crew.s.Sleep(ctx, limit)
 }
 

@@ -47,6 +47,7 @@ type Scheduler struct {
 	meter      meter
 	threads    threads
 	burst      burst
+	tempo      tempo
 	changed    chan struct{}
 
 	spread    atomic.Pointer[[]core] // of paced work; set while the node is full
@@ -123,6 +124,7 @@ func (s *Scheduler) Each(count, width int, work func(i int) error) error {
 // Called notes the start of a checkpoint call.
 func (s *Scheduler) Called() {
 	s.threads.send(0)
+	s.tempo.forget()
 	s.resurvey()
 	tick.Stir()
 }

@@ -8,15 +8,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// aside keeps a socket from Go's poller while a stream is received on the beat. Whenever the disk is slower than the link, the socket
-// fills beyond any mark that the kernel allows, and each further packet would wake the poller on a rank's core. Go lets go of a
-// socket only as it closes it, so the worker keeps a second descriptor, and makes a new connection of that afterwards.
+// aside keeps a socket from Go's poller while a stream moves on the beat. Whenever the disk is slower than the link, the receiver's socket
+// fills beyond any mark that the kernel allows, and each further packet would wake the poller on a rank's core. So would a sender's
+// that runs dry. Go lets go of a socket only as it closes it, so the worker keeps a second descriptor, and makes a new connection of that afterwards.
 //
 // Only the worker uses the socket meanwhile, but anyone may close it.
 type aside struct {
-	allowed bool
-
-	mu     sync.Mutex
+	mu     sync.RWMutex
 	on     bool
 	fd     int
 	closed bool
@@ -27,7 +25,7 @@ func (t *timed) setAside() {
 	a := &t.aside
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.on || a.closed || !a.allowed {
+	if a.on || a.closed {
 		return
 	}
 	_ = t.raw.Control(func(fd uintptr) {
@@ -62,8 +60,8 @@ func (t *timed) takeBack() error {
 // control is RawConn.Control, wherever the socket is. use does not wait.
 func (t *timed) control(use func(fd uintptr)) error {
 	a := &t.aside
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	a.mu.RLock()
+	defer a.mu.RUnlock()
 	if !a.on {
 		return t.raw.Control(use)
 	}

@@ -3,6 +3,7 @@ package transfer
 import (
 	"io"
 	"net"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,7 @@ func socketAside(t *testing.T) (*timed, net.Conn) {
 	require.NoError(t, err)
 	socket, err := newTimed(conn.(*net.TCPConn))
 	require.NoError(t, err)
-	socket.patience, socket.aside.allowed = 0, true
+	socket.patience = 0
 	socket.setAside()
 	require.ErrorIs(t, conn.Close(), net.ErrClosed, "Go has let go of it")
 	return socket, peer
@@ -55,4 +56,11 @@ func TestASocketThatIsAsideCanBeClosed(t *testing.T) {
 	require.ErrorIs(t, err, net.ErrClosed)
 	_, err = socket.Write([]byte{0})
 	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestASocketThatIsAsideCanBeAborted(t *testing.T) {
+	socket, peer := socketAside(t)
+	(&conn{socket: socket}).abort()
+	_, err := peer.Read(make([]byte, 1))
+	require.ErrorIs(t, err, syscall.ECONNRESET)
 }

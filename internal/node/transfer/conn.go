@@ -14,6 +14,8 @@ import (
 	"io"
 	"net"
 
+	"golang.org/x/sys/unix"
+
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/codec"
@@ -111,7 +113,10 @@ func (c *conn) close() { c.socket.Close() }
 
 // abort also discards what is yet to be sent, which the kernel would go on pushing into a slow link.
 func (c *conn) abort() {
-	_ = c.socket.SetLinger(0) // it may be closed already
+	// It may be closed already.
+	_ = c.socket.control(func(fd uintptr) {
+		_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
 	c.close()
 }
 

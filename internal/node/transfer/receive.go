@@ -165,7 +165,7 @@ func (s *session) takeChunks(ctx context.Context, in *intake, flow *inflow) erro
 	defer w.Leave()
 	s.socket.attend(w)
 	defer s.socket.attend(nil)
-	s.socket.patience, s.socket.heard, s.socket.aside.allowed = 0, &in.heard, true
+	s.socket.patience, s.socket.heard = 0, &in.heard
 	for {
 		f, err := s.receive()
 		if err != nil || f.Kind == opEnd && f.Length == 0 {

@@ -150,25 +150,23 @@ func (t *timed) ifMore(bytes, flag int) int {
 
 // transmit calls write, with the bytes that are done, until that has put all in the socket.
 func (t *timed) transmit(bytes int, write func(fd, done int) (int, error)) error {
-	if err := t.takeBack(); err != nil {
-		return err
-	}
 	t.moved = time.Now()
 	for done := 0; done < bytes; {
+		var n int
+		var err, failed error
 		onBeat := t.onBeat()
 		if onBeat {
+			t.setAside()
 			t.leaveUnsent(math.MaxInt32)
-			_ = t.SetWriteDeadline(time.Time{})
-		} else {
+			err = t.control(func(fd uintptr) { n, failed = write(int(fd), done) })
+		} else if err = t.takeBack(); err == nil {
 			t.leaveUnsent(unsentBytes)
 			_ = t.SetWriteDeadline(time.Now().Add(beatInterval))
+			err = t.raw.Write(func(fd uintptr) bool {
+				n, failed = write(int(fd), done)
+				return !errors.Is(failed, unix.EAGAIN)
+			})
 		}
-		var n int
-		var failed error
-		err := t.raw.Write(func(fd uintptr) bool {
-			n, failed = write(int(fd), done)
-			return onBeat || !errors.Is(failed, unix.EAGAIN)
-		})
 		switch {
 		case err != nil && !errors.Is(err, os.ErrDeadlineExceeded):
 			return err

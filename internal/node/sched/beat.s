@@ -1,1 +1,0 @@
-// This file lets beat.go declare functions of Go's runtime.

@@ -1,0 +1,1 @@
+// This file lets credit.go declare functions of Go's runtime.
