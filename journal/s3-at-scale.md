@@ -14,7 +14,14 @@ Amazon promises a prefix 3,500 writes a second, and more only after minutes of s
 | **A 48th of the file, from 6 to 16 MiB** | Chosen. That is 60 writes a GB, or 58 GB/s for a prefix. |
 
 A bundle of 614 MB now takes 76 writes a GB, with its note and its end. The sizing of a diskless node counts the larger part, at most 10 MiB more.
-The price is paid by bundles of 0.3 to 5 GB, whose window holds three to seven parts and not eight.
+The price is paid by bundles of 0.3 to 5 GB, whose window holds three to seven parts and not eight. The builds before and after took turns on an overloaded machine, three times, under `kedge bench store --nodes 2 --latency 50ms --drains 1`, with 512 MiB a node:
+
+| Parts | Requests for a bundle's parts | Share of 40 MB/s, % | Share of 300 MB/s, % |
+|---|---|---|---|
+| 6 MiB | 87 | 91, 94, 96 | 74, 68, 64 |
+| 12 MiB | 44 | 92, 89, 92 | 68, 72, 74 |
+
+So a slow store may lose two or three points, and the noise hides any change at a fast one.
 
 ## A refused part cost the bundle
 
