@@ -1,6 +1,7 @@
 #!/bin/bash
 # ecFlow submits three months to a private Slurm, with a real time limit of two minutes. A node dies in the first, and the second runs out of time. Needs root.
 # Right: only ecFlow submits jobs, the second month resumes where it stopped, and the output has each day once.
+# shellcheck disable=SC1091,SC2034 # like the script tests, it has their library, which reads ECF_HOST
 ECF_HOST="head"
 . "$(dirname "$0")/../lib/lib.sh" slurm ecflow
 start_slurm 6; new_store
