@@ -100,8 +100,8 @@ static void fill(void) {
   for (size_t i = 0; i < word_count; i++) words[i] = sample[(first + i) % count];
 }
 
-/* A library can spare a relaunch four fifths of the set-up, whose results are a quarter as large as the state. */
-static const double SPARABLE = 0.8;
+/* A library is taken to spare a relaunch two thirds of the set-up, as Kedge did for FESOM2 on 16 ranks. Its results are a quarter of the state. */
+static const double SPARABLE = 2.0 / 3;
 
 void compute_weights(void) {
   double began = now();
