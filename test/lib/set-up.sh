@@ -3,12 +3,12 @@ need local
 build weights.c
 export T
 
-# begin NAME [FLAG...]: makes that directory the current one, with a cluster of four nodes and a spare.
+# begin NAME [AGENT-FLAG...]: makes that directory the current one, with a cluster of four nodes and a spare.
 begin() {
   D=$T/$1; C=$D/k S=$D/k/store
   mkdir "$D" && cd "$D" || no_setup "no directory"
   echo 1 >input; touch hold log
-  cluster up --nodes 4 --racks 4 --spares 1 "${@:2}"
+  cluster up --nodes 4 --racks 4 --spares 1 -- --heartbeat 4s "${@:2}" # the scripts count launches, so a starved agent must not pass for a dead one
 }
 # launch COMMAND...: runs a job of six ranks in the background, as $job.
 launch() { "$K" run --dir "$C" --ranks 6 --spares 1 --max-failures 6 -- "$@" >>"$D/log" 2>&1 & job=$!; }

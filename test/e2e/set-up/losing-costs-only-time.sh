@@ -9,13 +9,13 @@ memo_bytes() {
 fits() { [ $(($(memo_bytes) + 2 * 55000 * 1024)) -le 150000000 ]; }
 computes_again() { echo 2 >input; touch crash; held 2; all 2 "computed 2"; finish; ! grep skipped log || wrong "${D##*/}: a skip"; cluster down; }
 too_large() {
-  begin too-large -- --memory 100MB; KB=60000 HOLD=2 launch "$T/model"; held 1
+  begin too-large --memory 100MB; KB=60000 HOLD=2 launch "$T/model"; held 1
   grep -q 'not remembered: no room' log || wrong "too large: no rank says why: $(cat log)"
   computes_again
 }
 # The state grows to most of the cap once the set-up is in two domains.
 squeezed() {
-  begin squeezed -- --memory 150MB; touch small; KB=20000 STATE_KB=55000 HOLD=2 launch "$T/model"
+  begin squeezed --memory 150MB; touch small; KB=20000 STATE_KB=55000 HOLD=2 launch "$T/model"
   spread 1; ! fits || no_setup "node0 has only $(memo_bytes) bytes of memos"
   rm small; held 1
   within 60 fits || wrong "squeezed: $(memo_bytes) bytes of memos are over the cap"
