@@ -230,7 +230,7 @@ func (t *trial) measure(ctx context.Context) (*Result, error) {
 	r.Rig, r.Spares, r.Packing = "", t.spares(), float64(t.Bytes)*float64(t.Nodes)/float64(max(1, t.lastRead))
 	k, isKedge := t.system.(kedge)
 	if k.smallJobs { // the last allocation has read the keepers
-		r.Packing = 0
+		r.Packing = k.listedPacking(ctx)
 	}
 	if isKedge {
 		r.OwnFigures = k.ownFigures(ctx)
@@ -244,7 +244,7 @@ func (t *trial) measure(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.add(l, isKedge); isKedge && !k.smallJobs {
+	if r.add(l, isKedge); isKedge {
 		r.Plan = r.planCommand()
 	}
 	return r, nil

@@ -18,7 +18,13 @@ func (r *Result) planCommand() string {
 	changing := r.sum(Stopping, Starting, FirstLaunch, FirstSetUp, FirstRestore).Seconds
 	// The schedule aims faults at saves, and the plan draws them at random. With this time, as many of its own hit one.
 	saveTime := times(min(0.9, float64(r.SavesLost)/float64(max(1, failures))), r.interval()).Round(time.Millisecond)
-	beyondDrain := max(0, each(r.Allocations, Stopping)-saveTime-times(1/packing, site.Store))
+	change, waiting := "drain", times(1/packing, site.Store)
+	if r.Causes[SmallJobs].NodeHours > 0 { // the large job waits only for two copies of its two checkpoints to cross the keepers' links
+		change, waiting = "keeper-job", times(4*float64(r.Nodes)/float64(r.Keepers), site.Link)
+	} else if r.Keepers > 0 {
+		change = "shrink"
+	}
+	beyondDrain := max(0, each(r.Allocations, Stopping)-saveTime-waiting)
 	restoreRate := int64(float64(r.Bytes) / max(time.Millisecond, each(failures, Restoring)).Seconds())
 	words := []any{
 		"kedge plan --nodes", r.Nodes, "--rack-size", r.rackSize(), "--spares", r.Spares, "--agent-core free --cores", nodeCores,
@@ -30,6 +36,7 @@ func (r *Result) planCommand() string {
 		"--notice", each(failures, Noticing), "--relaunch", each(failures+r.Allocations, Relaunching, FirstLaunch),
 		"--set-up", site.SetUp, "--allocation-overhead", (each(r.Allocations, Starting) + beyondDrain).Round(time.Millisecond),
 		"--node-failure", times((r.HeldSeconds-changing)/float64(max(1, failures)), time.Second).Round(time.Millisecond),
+		"--change", change, "--keepers", r.Keepers, "--remembered", max(0, site.SetUp-each(failures, SettingUp)),
 		"--rack-failure 0 --outage 0 --machine-outage 0 --repair 0",
 	}
 	if Schedules[r.Schedule].Diskless {

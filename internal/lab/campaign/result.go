@@ -35,6 +35,7 @@ type Result struct {
 	HeldSeconds float64 `json:"held_s"`
 	NodeHours   float64 `json:"node_hours"`
 	Allocations int     `json:"allocations"`
+	Keepers     int     `json:"keepers"` // of a small job, or else on average while an allocation had shrunk
 	Checkpoints int     `json:"checkpoints"`
 	SavesLost   int     `json:"checkpoints_lost"` // the last before a fault, as when it was not yet saved
 	Packing     float64 `json:"packing"`          // the state, over what the last allocation read from the store
@@ -58,6 +59,11 @@ func (r *Result) add(l *ledger, freeCore bool) {
 	wall := l.held + l.lost[Queue] + l.lost[Person]
 	r.Steps, r.StepSeconds, r.Allocations, r.Checkpoints = len(l.kept), l.stepTime.Seconds(), l.allocations, l.saves
 	r.SavesLost, r.Stages = l.savesLost, l.stages
+	if l.smallJobs > 0 {
+		r.Keepers = r.keeperCount()
+	} else if l.shrunk > 0 {
+		r.Keepers = int((l.shrunkNodeTime + l.shrunk/2) / l.shrunk)
+	}
 	r.WallSeconds, r.HeldSeconds, r.NodeHours = wall.Seconds(), l.held.Seconds(), l.nodeTime.Hours()
 	onWorkingNodes := func(d time.Duration) float64 { return 100 * d.Seconds() * float64(r.Nodes) / l.nodeTime.Seconds() }
 	ofAll := func(nodeTime time.Duration) float64 { return 100 * nodeTime.Seconds() / l.nodeTime.Seconds() }

@@ -161,6 +161,22 @@ func (k kedge) kedgeRun(ctx context.Context, j *job, more ...string) error {
 	return errors.Join(err, output.SetReadDeadline(time.Now().Add(10*time.Millisecond)), <-followed)
 }
 
+// listedPacking returns by how much the newest durable checkpoint has packed, or 0.
+func (k kedge) listedPacking(ctx context.Context) (packing float64) {
+	out, _ := exec.CommandContext(ctx, k.program(), "list", "--store", k.store(), "--store-only", "--json").Output()
+	var listed []struct {
+		Bytes  float64 `json:"bytes"`
+		Stored float64 `json:"stored_bytes"`
+	}
+	_ = json.Unmarshal(out, &listed)
+	for _, checkpoint := range listed {
+		if checkpoint.Stored > 0 {
+			packing = checkpoint.Bytes / checkpoint.Stored
+		}
+	}
+	return packing
+}
+
 // ownFigures returns what `kedge status` says of the job's runtime, if this release says anything.
 func (k kedge) ownFigures(ctx context.Context) json.RawMessage {
 	out, _ := exec.CommandContext(ctx, k.program(), "status", "--store", k.store(), "--json").Output() // it fails, as no agent runs
