@@ -27,6 +27,29 @@ func TestASuccessorClaimsOnlyOnceTheOldVotersAreDead(t *testing.T) {
 	require.Equal(t, view.Entry.Epoch, look(t, watcher(t, dir, "a"), 0).Entry.GetEpoch())
 }
 
+func TestKeepersNeverClaimAJobThatTheyWereNotGiven(t *testing.T) {
+	dir := t.TempDir()
+	old, keeper := watcher(t, dir, "a"), watcher(t, dir, "b")
+	keeper.TakeOver, keeper.Hello.Keeper = true, true
+	look(t, old, 0)
+	require.True(t, look(t, keeper, 0).Successor)
+	keeper.Dead = func(context.Context, uint64, []string) bool { return true }
+	view, _ := keeper.Look(t.Context(), start.Add(time.Hour))
+	require.Zero(t, view.Claimed)
+}
+
+func TestASuccessorWaitsForNoAllocationThatHasEndedInOrder(t *testing.T) {
+	dir := t.TempDir()
+	old, next := watcher(t, dir, "a"), watcher(t, dir, "b")
+	next.TakeOver = true
+	require.NoError(t, ledger.EndLease(t.Context(), old.Store, look(t, old, 0).Entry))
+	next.Dead = func(context.Context, uint64, []string) bool { return true }
+	look(t, next, 0)
+	claimed := look(t, next, time.Second).Claimed.Stored
+	require.Equal(t, "b", claimed.Allocation)
+	require.Nil(t, claimed.Handover)
+}
+
 func TestADonorTakesBackAJobThatNobodyClaims(t *testing.T) {
 	dir := t.TempDir()
 	old, next, other := watcher(t, dir, "a"), watcher(t, dir, "b"), watcher(t, dir, "c")

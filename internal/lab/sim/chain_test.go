@@ -207,7 +207,7 @@ func (c *chain) supervise(a *allocation, stored *pb.Ledger) {
 	case a.asked.command != nil && a.asked.leader.node.leader == a.asked.leader, c.w.rand.IntN(4) > 0:
 	case a.stage == offering:
 		c.ask(a, &pb.Command{Verb: pb.Command_TAKE_OVER, From: a.from, To: a.name})
-	case a.stage == running:
+	case a.stage == running && a.keepers == nil:
 		c.ask(a, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
 	case a.stage == ceding:
 		c.ask(a, &pb.Command{Verb: pb.Command_HAND_OVER, From: a.name, To: a.to, Id: a.epoch})

@@ -19,6 +19,7 @@ import (
 // smallJob is an allocation of a chain that has only keepers.
 type smallJob struct {
 	holds   time.Time // since when it has had the job
+	wakes   time.Time // its launcher, which may have stalled just then
 	ends    time.Time // its time limit
 	attends bool      // its launcher knows that it has the job
 	ample   bool      // its nodes have room for anything
@@ -57,7 +58,7 @@ func (c *chain) superviseKeepers(a *allocation, stored *pb.Ledger) bool {
 	holds := stored.Allocation == a.name
 	if holds && k.holds.IsZero() {
 		checkKeepersTakeOver(c, a, stored)
-		k.holds = w.now
+		k.holds, k.wakes = w.now, w.now.Add(time.Duration(w.rand.IntN(2)*w.rand.IntN(6))*time.Second)
 		c.kept++
 	}
 	orphaned := a.stage == offering && !holds && !slices.ContainsFunc(c.allocations, func(other *allocation) bool { return other.name == a.from })
@@ -68,7 +69,7 @@ func (c *chain) superviseKeepers(a *allocation, stored *pb.Ledger) bool {
 		return false
 	case c.calm && stored.Handover != nil && w.now.Sub(k.holds) > healTime:
 		w.violate("the keepers of %s have not released the large job, with no faults", a.name)
-	case a.asked.command != nil && a.asked.leader.node.leader == a.asked.leader, w.rand.IntN(4) > 0:
+	case a.asked.command != nil && a.asked.leader.node.leader == a.asked.leader, w.rand.IntN(4) > 0, w.now.Before(k.wakes):
 	default:
 		c.ask(a, &pb.Command{Verb: []pb.Command_Verb{pb.Command_STATUS, pb.Command_DRAIN}[w.rand.IntN(2)], Brief: true, Supervising: true})
 		k.attends = true

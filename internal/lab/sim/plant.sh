@@ -148,7 +148,7 @@ simulation=TestSmallJobs
 plant keepers-await-a-resume control/coordinator/handover/donors.go 's/settled = h.attended/_ = h.attended/'
 plant keepers-unattended control/coordinator/handover/donors.go 's/settled = h.attended/settled = true/'
 plant unfit-keepers-accepted control/coordinator/handover/standby.go 's/len(keepers), h.misfit(keepers)/len(keepers), ""/'
-plant keepers-claim-unasked control/epoch/role.go 's/, w.role == heir && w.Hello.Keeper:/:/'
+plant keepers-claim-unasked control/epoch/role.go 's/, w.role == heir && w.Hello.Keeper:/:/' TestKeepersNeverClaimAJobThatTheyWereNotGiven
 plant halt-after-last-look control/coordinator/commands/halt.go 's/if d.requeuer != "" {/if false {/' TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes
 plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//' TestASuccessorClaimsOnlyOnceTheOldVotersAreDead
 plant guest-claims-without-roster control/epoch/epoch.go 's/moved || w.entry == w.outline/moved/' TestAGuestClaimsOnlyAfterItsOwnReadOfTheRoster
