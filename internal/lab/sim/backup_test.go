@@ -6,7 +6,10 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/ledger"
@@ -144,8 +147,9 @@ func cleanedAfterRecovery(w *world, gap *pb.Gap) bool {
 }
 
 // followAdvice is for an operator whose own pick has been refused. The restore's error has named one that must work.
+// A pick that answered the question of an earlier fork is left refused, and the next restore asks again.
 func followAdvice(w *world, refused *pb.Command, answer *pb.Answer) {
-	if w.fork == nil || refused != w.fork.pick || !strings.Contains(answer.Error, "is not whole") {
+	if w.fork == nil || w.fork.question == "" || refused != w.fork.pick || !strings.Contains(answer.Error, "is not whole") {
 		return
 	}
 	var id uint64
@@ -154,4 +158,11 @@ func followAdvice(w *world, refused *pb.Command, answer *pb.Answer) {
 		w.violate("the operator was asked to choose, and was shown no way on: %s", w.fork.question)
 	}
 	w.command(&pb.Command{Verb: pb.Command_ROLLBACK, Id: id})
+}
+
+// A second backup is put back before the operator has answered the question that the first one raised.
+func TestALateAnswerIsRefusedAndTheOperatorIsAskedAgain(t *testing.T) {
+	w := newWorld(645, nil)
+	w.play()
+	require.Empty(t, w.violation)
 }
