@@ -118,6 +118,15 @@ func newestSaved(w *world) (newest *fact) {
 	return newest
 }
 
+// newestKept is newestSaved, unless a call has taken its place whose ranks died before they could hear of that.
+func newestKept(w *world) *fact {
+	f, cat := newestSaved(w), w.groups[len(w.groups)-1].cat
+	if next := w.fact(cat.LastId); cat.Find(f.id) == nil && next != nil && next.id > f.id && next.logged {
+		return next
+	}
+	return f
+}
+
 // repaired reports whether each of f's bundles is in two rows.
 func repaired(w *world, f *fact) bool {
 	return !slices.ContainsFunc(f.call.bundles, func(bundle uint64) bool {
@@ -156,7 +165,7 @@ func playRows(w *world) {
 	for range 2 {
 		row, left := w.nodes[w.rand.IntN(len(w.nodes))].row, map[string]bool{}
 		loseForGood(w, inRow(w, row))
-		if f := newestSaved(w); f != nil && f.excused {
+		if f := newestKept(w); f.excused {
 			w.violate("checkpoint %d did not survive the loss of %s", f.id, row)
 		}
 		up := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.up })
@@ -168,8 +177,8 @@ func playRows(w *world) {
 		}
 		await(w, "a leader that has missed them", func() bool { return len(w.newestLeader().heard) == len(up) })
 		w.pass(4 * tick) // for a save that was under way
-		await(w, "a repair", func() bool { return repaired(w, newestSaved(w)) || slices.ContainsFunc(w.nodes, fetches) })
-		if i := slices.IndexFunc(w.nodes, fetches); i >= 0 && survivesWithout(w, newestSaved(w), w.nodes[i]) {
+		await(w, "a repair", func() bool { return repaired(w, newestKept(w)) || slices.ContainsFunc(w.nodes, fetches) })
+		if i := slices.IndexFunc(w.nodes, fetches); i >= 0 && survivesWithout(w, newestKept(w), w.nodes[i]) {
 			w.logf("lose %s during its repair", w.nodes[i].name)
 			loseForGood(w, w.nodes[i:i+1])
 		} else if i >= 0 {
@@ -179,7 +188,7 @@ func playRows(w *world) {
 			w.later(func() { n.frozen = false })
 		}
 		await(w, "the end of the repair", func() bool {
-			f := newestSaved(w)
+			f := newestKept(w)
 			return repaired(w, f) && w.newestLeader().rows(keeps(f.id)) > 1 && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.frozen })
 		})
 	}
@@ -203,4 +212,11 @@ func TestACheckpointSurvivesARow(t *testing.T) {
 			require.Empty(t, w.violation, "seed %d %s", s, w.violation)
 		})
 	}
+}
+
+// The only rank dies with its row while its second call is being saved, and one checkpoint is kept.
+func TestASaveThatNoRankHeardOfIsRepaired(t *testing.T) {
+	w := newWorld(1606, nil, inRows)
+	playRows(w)
+	require.Empty(t, w.violation)
 }
