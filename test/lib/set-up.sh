@@ -8,6 +8,7 @@ begin() {
   D=$T/$1; C=$D/k S=$D/k/store
   mkdir "$D" && cd "$D" || no_setup "no directory"
   echo 1 >input; touch hold log
+  export OMPI_MCA_orte_tmpdir_base=$D # of two mpiruns that make the same directory at once, one fails
   cluster up --nodes 4 --racks 4 --spares 1 -- --heartbeat 4s "${@:2}" # the scripts count launches, so a starved agent must not pass for a dead one
 }
 # launch COMMAND...: runs a job of six ranks in the background, as $job.
