@@ -33,6 +33,8 @@ The last two had been called fixed, and their own scripts passed. Each fix had b
 
 Two archive commands at once once raised a false alarm of damage. Each writes a file's chunks in its own order, so one read the other's bytes by its own index.
 
+A C++ program that leaves a set-up's loop by an exception, and then begins it again, has that call taken for the loop's end. With `kedge_cancel` first, all ranks compute at the relaunch.
+
 ## Wrong guesses
 
 - A set-up under `--watch` might have outlived the restored date. But a watched program cannot open Kedge at all.
@@ -41,4 +43,11 @@ Two archive commands at once once raised a false alarm of damage. Each writes a 
 
 ## Tests that fail now and then
 
-Each of the 21 new scripts of these features ran once on two cores, four at a time, and twice with `-stall 2s`. One of those 63 runs failed. The scripts of set-ups count launches, so a stalled agent that was taken for lost threw `never-stale` off.
+The new scripts of these features ran 51 times on two cores, four at a time, and none failed. With `-stall 2s`, 4 of 72 runs failed, all of set-ups, whose scripts count launches.
+
+| Failures | Cause | Cure |
+|---|---|---|
+| 3 | A stalled agent was taken for lost, which made one more launch. | A longer heartbeat for those clusters |
+| 1 | Episodes that run side by side shared Open MPI's session directory. Of two `mpirun`s that make it at once, one fails. This needs no stall. | A directory for each episode |
+
+With both cures, 18 of 18 runs passed with stalls.
