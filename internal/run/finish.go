@@ -36,7 +36,7 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 			err = nil
 		}
 		result.HeedHalt(r.halt.Load(), r.last.GetHalts())
-		r.awaitRelease(ctx, err == nil && result.Outcome == Finished)
+		r.awaitRelease(ctx, err == nil && result.Outcome == Finished, result.Forsaken)
 	}
 	if !result.Ousted && (h.Launches > 0 || r.TakeOver && !result.Elsewhere && facts.HeldBy(r.last, r.site.allocation)) { // or else the outputs are another `kedge run`'s to move
 		if advice := r.site.outputs.AdviceOnSeeds(); advice != "" && mayHaveRefusedSeeds(h, result) {

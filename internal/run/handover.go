@@ -98,12 +98,15 @@ func (r *runner) heirsFate(ctx context.Context, h supervisor.History, status *pb
 
 // awaitRelease keeps the agents until they have let the last allocation go, which would otherwise take the job back.
 // They do so only for a job that has resumed or was halted. One can finish without resuming, as when its script finds nothing left to do.
-func (r *runner) awaitRelease(ctx context.Context, finished bool) {
+// Keepers from which it was taken back could only be in the next allocation's way, so this one speaks for them.
+func (r *runner) awaitRelease(ctx context.Context, finished bool, forsaken string) {
 	ctx, cancel := context.WithTimeout(ctx, waits.JoinWait)
 	defer cancel()
-	stays := finished || r.last.GetHaltUnixMs() != 0 || r.last.GetRun().GetRestoredId()+r.last.GetRun().GetLastId() > 0
+	stays := finished || forsaken != "" || r.last.GetHaltUnixMs() != 0 || r.last.GetRun().GetRestoredId()+r.last.GetRun().GetLastId() > 0
 	for stays && r.last.GetHandover() != nil && rpc.Sleep(ctx, waits.PollEvery) {
-		if finished && r.last.HaltUnixMs == 0 {
+		if forsaken != "" {
+			_, _ = r.client.Do(ctx, &pb.Command{Verb: pb.Command_FORGO, From: forsaken}) // it is repeated, as to a new leader
+		} else if finished && r.last.HaltUnixMs == 0 {
 			_, _ = r.client.Do(ctx, &pb.Command{Verb: pb.Command_HALT}) // it is repeated until the status shows it
 		}
 		_, _ = r.status(ctx) // an answer replaces r.last

@@ -252,7 +252,7 @@ func (s *supervisor) takeBack(why string) {
 	s.custody.failed, s.custody.to, s.custody.parting = true, "", nil
 	if ended {
 		result := parting.halted(s.custody.halted)
-		result.Keepers, s.out.Result = "", &result
+		result.Keepers, result.Forsaken, s.out.Result = "", parting.Keepers, &result
 		return
 	}
 	s.stop.callOff()

@@ -151,6 +151,7 @@ func TestHowAJobLeavesItsKeepers(t *testing.T) {
 			w.wantEnd(c.outcome, "")
 			require.Equal(t, []bool{c.requeue, c.keepers, c.keepers}, []bool{w.outcome.Requeue, w.outcome.Elsewhere, w.outcome.Keepers != ""}, w.log)
 			require.Equal(t, 1, w.launches)
+			require.Equal(t, name == "they are lost", w.outcome.Forsaken == "b")
 		})
 	}
 }

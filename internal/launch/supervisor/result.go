@@ -33,6 +33,7 @@ type Result struct {
 	Elsewhere    bool               // another allocation's nodes have its checkpoints, so this one has nothing to drain
 	Heir         string             // the allocation that has taken it over
 	Keepers      string             // or the one that keeps its checkpoints, and runs no model
+	Forsaken     string             // keepers from which it has had to take them back
 	Left         *pb.Left           // a checkpoint newer than Durable, which stays on the nodes' disks
 	Undecided    bool               // it has finished, if its last checkpoint is saved during the drain
 	earlierHalt  *int64             // as in stopper
