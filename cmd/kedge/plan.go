@@ -91,6 +91,7 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.Var(&c.Change, "change", "how the job gets to its next allocation: by a drain from all nodes or from keepers, or as with kedge run --chain or --same-nodes")
 	flags.IntVar(&c.Keepers, "keepers", 0, "the nodes that drain, if --change has keepers (default best)")
 	flags.Var((*units.Size)(&c.KeeperRoom), "keeper-room", "the disk of one of those, or its memory if it has none (default enough)")
+	flags.DurationVar(&c.KeeperAhead, "keeper-ahead", 0, "how long before the job would have to drain a small job of them starts (default as for kedge run)")
 	flags.DurationVar(&c.Queue, "queue", 0, "the wait for each allocation")
 	flags.DurationVar(&c.Overhead, "allocation-overhead", c.Overhead, "the time in each that goes to starting and ending the agents")
 	flags.Func("spares", "the `number` of nodes held to replace dead ones (default best)", func(text string) error {

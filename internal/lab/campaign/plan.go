@@ -36,7 +36,7 @@ func (r *Result) planCommand() string {
 		"--notice", each(failures, Noticing), "--relaunch", each(failures+r.Allocations, Relaunching, FirstLaunch),
 		"--set-up", site.SetUp, "--allocation-overhead", (each(r.Allocations, Starting) + beyondDrain).Round(time.Millisecond),
 		"--node-failure", times((r.HeldSeconds-changing)/float64(max(1, failures)), time.Second).Round(time.Millisecond),
-		"--change", change, "--keepers", r.Keepers, "--remembered", max(0, site.SetUp-each(failures, SettingUp)),
+		"--change", change, "--keepers", r.Keepers, "--keeper-ahead", site.Interval, "--remembered", max(0, site.SetUp-each(failures, SettingUp)),
 		"--rack-failure 0 --outage 0 --machine-outage 0 --repair 0",
 	}
 	if Schedules[r.Schedule].Diskless {

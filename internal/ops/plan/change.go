@@ -6,7 +6,6 @@ import (
 
 	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/launch/waits"
 )
 
 // Change is how a job gets from one allocation to the next. It is the value of a flag.
@@ -57,7 +56,7 @@ func (c Config) stopAfter() float64 {
 	case KeeperJob:
 		return last - min(lead, c.keepersLead())
 	case KeepersAtOnce:
-		return last - lead - waits.KeepersAhead(duration(c.margin())).Seconds()
+		return last - lead - c.keepersAhead().Seconds()
 	case HandOver: // a chain asks for its successor a tenth of the allocation before it would have to drain
 		return last - lead - c.Allocation.Seconds()/10
 	default:

@@ -25,6 +25,7 @@ type Config struct {
 	Allocation      time.Duration // 0: the run fits in one
 	Change          Change
 	Keepers         int           // if Change has some; 0: the best number
+	KeeperAhead     time.Duration // as for `kedge run`
 	KeeperRoom      int64         // of one; 0: enough
 	Queue           time.Duration // before each allocation
 	Overhead        time.Duration // of each allocation, in which its agents start and end
@@ -115,7 +116,7 @@ func (c Config) meanTimes() []time.Duration {
 
 func (c Config) waits() []time.Duration {
 	return []time.Duration{
-		c.Allocation, c.Queue, c.Overhead, c.Pause, c.Slowdown, c.SaveTime, c.Notice, c.Relaunch, c.SetUp, c.NodeWait, c.RestoreWait, c.Repair, c.DurableWithin,
+		c.Allocation, c.Queue, c.KeeperAhead, c.Overhead, c.Pause, c.Slowdown, c.SaveTime, c.Notice, c.Relaunch, c.SetUp, c.NodeWait, c.RestoreWait, c.Repair, c.DurableWithin,
 	}
 }
 

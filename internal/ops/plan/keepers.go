@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -29,11 +30,15 @@ func (c Config) hasKeepers() bool {
 // margin is the seconds that `kedge run` keeps in hand before a deadline.
 func (c Config) margin() float64 { return min(waits.MaxMargin, c.Allocation/10).Seconds() }
 
+func (c Config) keepersAhead() time.Duration {
+	return cmp.Or(c.KeeperAhead, waits.KeepersAhead(duration(c.margin())))
+}
+
 // ending describes the end of an allocation as the service sees it. Keepers gather every kept checkpoint.
 func (c Config) ending() placement.Ending {
 	e := placement.Ending{Nodes: c.Nodes, Bytes: int64(float64(c.Nodes*c.Keep) * c.copyBytes()), Copies: c.Copies, Rate: c.copyBytes() / c.fetchTime(), Drain: duration(c.drainTime())}
 	if e.Apart = c.Change.bySmallJob(); c.Change == KeeperJob {
-		e.Standby = duration(1.5*(c.durableAfter()+c.margin())) + waits.KeepersAhead(duration(c.margin()))
+		e.Standby = duration(1.5*(c.durableAfter()+c.margin())) + c.keepersAhead()
 	}
 	return e
 }
