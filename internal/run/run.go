@@ -259,5 +259,5 @@ func (c *Config) supervision() supervisor.Config {
 	return supervisor.Config{Program: c.Command[0], Watched: c.watching(), Spares: c.ownSpares(), MaxFailures: c.MaxFailures, FallBack: c.FallBack,
 		NoRetry: c.NoRetry, Sizes: c.Sizes, NodeWait: c.NodeWait, HangAfter: c.HangAfter, StopWait: c.StopWait, Deadline: c.Deadline,
 		SameNodes: c.SameNodes, Chain: c.Chain, ChainAhead: c.ChainAhead, Lenient: hidesFailures(c.Command), Errand: c.isErrand(),
-		Keeping: c.keeping, CallsKeepers: c.KeeperJob.Nodes > 0, KeepersAhead: c.KeeperJob.Ahead, MayShrink: c.Shrink != shrinkNever}
+		Keeping: c.keeping, CallsKeepers: c.KeeperJob.Nodes > 0, KeepersAhead: c.KeeperJob.Ahead, MayShrink: c.KeeperJob.Nodes > 0 && wishesToShrink(c)}
 }

@@ -72,6 +72,10 @@ func whyNoShrinking(c *Config) string {
 	return ""
 }
 
+func wishesToShrink(c *Config) bool {
+	return c.Shrink.asked() || c.Shrink != shrinkNever && c.inSlurm() && slurm.IsTheScript() && !c.Rehearsal
+}
+
 func checkShrink(c *Config) error {
 	if why := whyNoShrinking(c); c.Shrink.asked() && why != "" && !c.isErrand() {
 		return errcode.New(errcode.Invalid, "--shrink %v does not work with %s; leave it out", c.Shrink, why)
@@ -91,10 +95,9 @@ type shrinker struct {
 
 // newShrinker returns the one for a job's last drain, which lasts until ctx ends.
 func newShrinker(ctx context.Context, r *runner, result *Result) *shrinker {
-	wanted := r.Shrink.asked() || r.Shrink != shrinkNever && r.site.slurm != nil && slurm.IsTheScript() && !r.Rehearsal
 	// Only the nodes themselves can free their disks, or say what became of a call that is still open.
 	needsNodes := r.Clean && result.Outcome == Finished || result.Undecided
-	if !wanted || needsNodes || whyNoShrinking(&r.Config) != "" || r.site.agents == nil {
+	if !wishesToShrink(&r.Config) || needsNodes || whyNoShrinking(&r.Config) != "" || r.site.agents == nil {
 		return nil
 	}
 	return &shrinker{runner: r, ctx: ctx, slurm: r.site.slurm.Shrinker(patience(&r.Config, r.emit))}
