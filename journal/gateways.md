@@ -86,6 +86,7 @@ That measure alone would hedge bundles of zeros, which wait for the processor. A
 
 A log of the store's writes later showed 7 of 16 bundles written twice in a campaign's last drain. A bundle of under 2 MiB goes in one write, and shows no progress until it ends, so it seemed to need for ever.
 A stream that has shown nothing now counts as nearly through its first write. On 16 nodes of a busy machine that drain went from 12.6 s to 8.6 and 8.9, where the store needs 6.9.
+That grace lasts a quarter of the drain's deadline at most. Without that limit, 2 of the simulation's 1,000 seeds never ended a drain: their deadline of 5 s came before the hedge.
 Most of the rest is the drain that the stop had cancelled: each stream hands the store up to 8 MiB at once, which at a campaign's scale is its whole bundle, and at a site's is nothing.
 
 ## Not built

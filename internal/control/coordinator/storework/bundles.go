@@ -31,7 +31,7 @@ func (w *Work) drainBundles(k *pb.Checkpoint) {
 	// A hedge spends the store's bandwidth twice, so it gets only a slot that nothing else can use, or else that of the stream which lags.
 	for _, t := range slices.Clone(w.tasks.All()) {
 		rivals := running[t.Position]
-		if len(rivals) != 1 || rivals[0] != t || !w.streams.Lagging(t, w.tasks.All(), w.term.Now(), 2*w.fleet.Pace().Heartbeat) {
+		if len(rivals) != 1 || rivals[0] != t || !w.streams.Lagging(t, w.tasks.All(), w.term.Now(), 2*w.fleet.Pace().Heartbeat, w.term.AttemptDeadline()) {
 			continue
 		}
 		full := w.tasks.Busy() == w.tasks.SlotsInAll() && w.tasks.Busy() > 1

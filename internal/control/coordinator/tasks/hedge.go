@@ -1,7 +1,6 @@
 package tasks
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -40,12 +39,16 @@ func (t *Task) rateOf(bytes int64, now time.Time) float64 {
 
 // Lagging reports whether a fresh start elsewhere would clearly beat t. If most streams beside t are as slow,
 // it is the store that has slowed, and a hedge would only halve their rate. A stream shows no progress while it is younger than unheard.
-func (s *Streams) Lagging(t *Task, tasks []*Task, now time.Time, unheard time.Duration) bool {
+// A drain that shows none for deadline is left for another.
+func (s *Streams) Lagging(t *Task, tasks []*Task, now time.Time, unheard, deadline time.Duration) bool {
 	if len(s.rates) == 0 || s.feedsTheStore(t, now) {
 		return false
 	}
 	age, size := now.Sub(t.started), float64(t.Bundle().Bytes)
-	done := cmp.Or(t.done, min(t.Bundle().Bytes+1, firstWrite))
+	done := max(t.done, 1)
+	if t.done == 0 && age < deadline/4 { // which leaves a hedge the time to end
+		done = min(t.Bundle().Bytes+1, firstWrite)
+	}
 	left := (size - float64(done)) / t.rateOf(done, now)
 	beatenAt := func(rate float64) bool {
 		fresh := size / rate

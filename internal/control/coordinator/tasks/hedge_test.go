@@ -34,7 +34,7 @@ func TestASlowStreamIsHedgedUnlessTheStoreItselfHasSlowed(t *testing.T) {
 			s.Finished(stream(20*time.Second, 0), now.Add(-10*time.Second))
 		}
 		slow := stream(20*time.Second, 200)
-		require.Equal(t, c.hedge, s.Lagging(slow, append(c.others, slow), now, 2*time.Second), name)
+		require.Equal(t, c.hedge, s.Lagging(slow, append(c.others, slow), now, 2*time.Second, time.Hour), name)
 	}
 }
 
@@ -46,7 +46,7 @@ func TestABundleThatPacksBadlyIsNotHedged(t *testing.T) {
 	s.Finished(&Task{Checkpoint: k, started: now.Add(-time.Minute), stored: 100}, now.Add(-50*time.Second))
 	for stored, hedge := range map[int64]bool{200: false, 20: true} {
 		slow := &Task{Kind: pb.Task_DRAIN, Checkpoint: k, started: now.Add(-20 * time.Second), done: 200, stored: stored}
-		require.Equal(t, hedge, s.Lagging(slow, []*Task{slow}, now, 2*time.Second), "the store has taken %d", stored)
+		require.Equal(t, hedge, s.Lagging(slow, []*Task{slow}, now, 2*time.Second, time.Hour), "the store has taken %d", stored)
 	}
 }
 
@@ -70,8 +70,10 @@ func TestABundleOfOneWriteIsNotHedgedForShowingNothing(t *testing.T) {
 	}
 	var s Streams
 	s.Finished(stream(1e6, 3*time.Second), now)
-	lags := func(t *Task) bool { return s.Lagging(t, []*Task{t}, now, 2*time.Second) }
+	lags := func(t *Task) bool { return s.Lagging(t, []*Task{t}, now, 2*time.Second, time.Hour) }
 	require.False(t, lags(stream(3e6, 8*time.Second)))
 	require.True(t, lags(stream(3e6, 40*time.Second)), "it hangs")
 	require.True(t, lags(stream(100e6, 80*time.Second)), "a large one would have shown something")
+	late := stream(3e6, 8*time.Second)
+	require.True(t, s.Lagging(late, []*Task{late}, now, 2*time.Second, 20*time.Second), "the drain would soon be given up")
 }
