@@ -41,6 +41,7 @@ func endsAfter(h *hail) (after time.Duration) {
 	case after = <-ended:
 	case <-time.After(20 * time.Second):
 	}
+	synctest.Wait() // for the calls, since the test may change their host next
 	return after
 }
 
