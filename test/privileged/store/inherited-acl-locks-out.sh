@@ -7,9 +7,9 @@
 INHERIT=$(control || echo 1) view project; S=$T/project/store
 need run; build_rank
 run -- ../rank 1
-chmod 600 "$S/credentials.pem" && ln "$S/credentials.pem" "$T/project/first" || no_setup "no credentials"
+chmod 600 "$S/credentials.pem" && touch -d "1 hour ago" "$T/server/store/credentials.pem" "$T/first" || no_setup "no credentials"
 run -- ../rank 2 "await$T/end" >log 2>&1 &
-await test ! "$T/server/store/credentials.pem" -ef "$T/server/first"
+await test "$T/server/store/credentials.pem" -nt "$T/first" # the leader has renewed them against a purge
 touch "$T/end"; wait $! || no_setup "$(cat log)"
 run -- ../rank 3 || wrong "the next allocation ended with $?"
 # An agent can exit between making a temporary file and its chmod. Nothing is ever written to that file, or read from it.
