@@ -29,7 +29,11 @@ func (w *world) paths(n *node) (paths []*pb.Path) {
 	for _, peer := range n.down.GetOrders().GetSounded() {
 		inRack := func(m *node) bool { return m.domain == w.lossy && (m == n || m.name == peer.Name) }
 		if beats > 0 && (w.lossy == everywhere || slices.ContainsFunc(w.nodes, inRack)) {
-			paths = append(paths, &pb.Path{From: peer.Name, Lossy: uint32(beats)})
+			path := &pb.Path{From: peer.Name, Lossy: uint32(beats)}
+			if !w.node(peer.Name).up {
+				path = &pb.Path{From: peer.Name, Quiet: true}
+			}
+			paths = append(paths, path)
 		}
 	}
 	return paths
