@@ -48,7 +48,17 @@ type lag struct {
 	missed bool    // by the last exam, of which one is allowed for
 }
 
-func (p *pace) restart() { *p = pace{before: p.before, pause: p.pause} }
+// restart keeps the lags, or a job that is often relaunched would never finish a case. The next exam must show each again.
+func (p *pace) restart() {
+	*p = pace{before: p.before, pause: p.pause, lags: p.lags}
+	for _, l := range p.lags {
+		l.missed = true
+	}
+}
+
+func (l *lag) isProven(now time.Time) bool {
+	return !l.missed && l.exams >= lagExams && now.Sub(l.since) >= leastLag
+}
 
 func (p *pace) stepTime() float64 { return median(p.times) }
 
@@ -127,15 +137,19 @@ func (j *Judge) Examined(now time.Time, exams map[string]*pb.Exam) {
 	}
 }
 
-// evictLaggards evicts them all or none, since the slowest sets the pace.
+// evictLaggards evicts them together, since the slowest sets the pace. So it waits for the cases that are still open,
+// but only for a while: among thousands of nodes, some other lags in nearly every exam.
 func (j *Judge) evictLaggards(now time.Time, s Save, spares func(nodes []string) bool) bool {
 	p := &j.pace
-	nodes, factor := slices.Sorted(maps.Keys(p.lags)), 0.0
-	for _, l := range p.lags {
-		if l.missed || l.exams < lagExams || now.Sub(l.since) < leastLag {
-			return false
+	var nodes []string
+	factor, mostExams := 0.0, 0
+	for _, node := range slices.Sorted(maps.Keys(p.lags)) {
+		if l := p.lags[node]; l.isProven(now) {
+			nodes, factor, mostExams = append(nodes, node), max(factor, l.factor), max(mostExams, l.exams)
 		}
-		factor = max(factor, l.factor)
+	}
+	if len(nodes) < len(p.lags) && mostExams < 2*lagExams {
+		return false
 	}
 	if len(nodes) == 0 || len(p.times) < spans {
 		return false
