@@ -110,6 +110,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Who keeps the lease](who-keeps-the-lease.md) | Stands |
 | [Membership by a quorum of disks](quorum-of-disks.md) | Stands |
 | [Telling a full link from a dead node](failure-detection.md) | Stands |
+| [Judging a death once](judging-a-death-once.md) | Stands |
 | [Slow syncs, slow saves, and whom to blame](slow-store.md) | Stands |
 | [Who needs new orders, typed store jobs, and pins apart from gaps](orders-and-jobs.md) | Stands |
 | [The leader's packages](the-leaders-packages.md) | Stands |

@@ -31,6 +31,8 @@ A slow node was first compared with the step time at the last exam that found no
 
 **A stalled file** looks like a bad node, and the experiment cannot tell: the stall has to end some time, and then the eviction seems to have worked. With stalls of 5 to 35 minutes, 116 of 200 jobs ended with a node evicted. So a hang is no proof unless the rank was stopped, or only its node had lost the file system. Otherwise the node stays on trial, and nobody is told to report it.
 
+A relaunch used to forget the lags, and any node that had lagged too briefly put off the eviction of all. In the hard campaign a fault comes 20 s after the slow node, which took 15 to 19 s to evict, and two of three trials on a quiet machine then needed a person. Their logs were not kept, so both causes come from reading, and each has a test that failed. A lag now outlasts a relaunch if the next exam shows it again, and open cases hold up a proven one for three more exams at most.
+
 **Not found:** a node that is slow with no sign, as from its memory or its link. Trying the nodes a few at a time would take hundreds of relaunches at 2,048 nodes with nine spares, and every season's uneven work would set that off. The campaign's slow node had no sign at all, since all of its ranks slept alike. It now has a stray process on its core, and its steps are as long as before.
 
 ## Over many seeds

@@ -97,3 +97,34 @@ On seeds 4 to 7, its work was within 1% and its node-hours within 2%. It gave 40
 
 By cause, work redone was 4 to 14% short. Checkpoints were 40 to 45% short, since the clock takes the slowest rank of each step. In two seeds, relaunches were within 4% and changes of allocation 11% short.
 In the other two, a fault came just before the stop. Kedge then books the last drain as a relaunch, which made those 47 and 61% too high.
+
+## The second round
+
+The rig now takes back the nodes that a job gives up, and can run a small job of keepers beside it (`kedge+keepers`). Three things favour Kedge here, and the other systems' figures have none of them:
+
+- The model's set-up is slept, and two thirds of it are taken to be remembered. That is FESOM2's share on 16 ranks; on 4 it was a half. The first trials assumed four fifths.
+- `--shrink` is given by hand, with a tenth of the nodes, since on this scale no drain is long enough for the default.
+- The rig starts the small job, about when a chain would.
+
+A fault that is meant for the last drain strikes a keeper. While keepers run, the wait in the queue is really waited, and their nodes are charged.
+
+These are percentages of node-hours for seed 1, one trial each. "Before" ran three trials at once on a machine with a load of 20 to 90, and the others four at once on a quiet one, which kept 20 of its 32 cores busy.
+
+| | Lost | Last drain | Agents' start | Restore from the store | Set-up again | Noticing | Redone | Spares |
+|---|---|---|---|---|---|---|---|---|
+| Ordinary, before | 37.5 | 8.2 | 2.3 | 4.0 | 2.4 | 2.2 | 2.6 | 12.3 |
+| With `--shrink never` | 33.8 | 6.4 | 0.9 | 4.1 | 1.0 | 2.1 | 2.8 | 12.3 |
+| Shrinking | 29.4 | 1.8 | 1.1 | 4.4 | 1.1 | 2.1 | 2.3 | 12.2 |
+| Hard, before | 60.1 | 8.0 | 7.1 | 6.7 | 4.0 | 9.5 | 4.5 | 12.3 |
+| Shrinking; it needed a person | 53.8 | 1.2 | 3.9 | 7.5 | 1.8 | 11.2 | 6.9 | 12.3 |
+| Diskless, before | 60.9 | 11.5 | 2.2 | 6.9 | 7.0 | 5.5 | 6.0 | 16.9 |
+| Shrinking | 51.0 | 2.8 | 0.9 | 7.6 | 3.2 | 6.6 | 7.2 | 16.7 |
+
+On the ordinary schedule, by cause, shrinking gains 4.4 points and the remembered set-up 1.3. The last drain had already lost 1.8, by fewer hedges, packed bundles, and no wait of 3 s for a silent node's shell; those were not timed apart.
+The start gains 1.3, by a second less of looking for the last cluster and a shorter rest at the usher. On the hard schedule it gains more, since a stop with a lost node now ends the lease too. **Those fixed delays are worth nothing at a site.**
+
+The person was needed for [the slow node](bad-nodes.md#hangs-and-slow-nodes), which has been mended since.
+
+Six trials at once took 25 cores, and lost 30.9, 56.2 and 55.0%, and with a small job 28.0, 53.5 and 57.6. The last was worse than without, since the rig started the keepers after the job had stopped, and they were paid for and not used.
+
+**What is left.** Spares alone are over half of the ordinary schedule's goal. On the hard one, the job waits 12 s for a node when it has no spare, loses the drain's lag with its first node, and reads the store five times. On the diskless one, 19 faults each cost a second or two that cannot be scaled. Kedge saves every 5 minutes in all of them, though Young's interval for the diskless schedule is about half of that.
