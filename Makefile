@@ -26,7 +26,7 @@ PLANT_JOBS ?= $(shell echo $$((($$(nproc) + 1) / 2)))
 
 .DEFAULT_GOAL := all
 .DELETE_ON_ERROR:
-.PHONY: all demo install test test-go test-scripts test-privileged test-upgrade test-faults test-planted lint lint-go lint-shell needs clean FORCE
+.PHONY: all demo install test test-go test-sim test-scripts test-privileged test-upgrade test-faults test-planted lint lint-go lint-shell needs clean FORCE
 
 PARTS :=
 LINTS := lint-go lint-shell
@@ -63,13 +63,16 @@ needs:
 
 test:
 	$(MAKE) test-go
+	$(MAKE) test-sim
 	$(MAKE) test-scripts
 
 # A program with the race detector sleeps for a second as it exits, and the tests start hundreds. The longest packages start first.
-# The simulation runs on one thread, so it has no races, and the detector would take ten times as long over it.
 test-go: needs all
 	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test -exec $(CURDIR)/test/run/sandbox $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m \
 	  $$($(GO) list ./internal/adapt/watched ./test/... ./... | grep -v /lab/sim$$)
+
+# The simulation runs on one thread, so it has no races, and the detector would take ten times as long over it.
+test-sim:
 	$(GO) test -exec $(CURDIR)/test/run/sandbox -count=1 ./internal/lab/sim
 
 test-scripts:
