@@ -59,5 +59,6 @@ A later quiet trial, with a save of 19 s, gave 1,083. Any node whose disk is slo
 The paced save already fills the link, and on a fast link its beats shorten until it is the hard one. So there is nothing for a measured cost to choose, and the hard save went.
 
 ## What stands in the way
+[An even beat](an-even-beat.md) has since taken this further.
 The link's and the disks' work is 3.6 ms for a core at each beat, and holds the job up by 8.7. A worker loses its core at the next tick, and the streams are uneven. Plain TCP with no checks or disk loses 551 to 572 ms, so little is left without a way to make ranks yield between calls.
 The processor time for a GiB did not fall, and the nodes write as much to their disks as before.

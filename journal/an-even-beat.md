@@ -1,6 +1,6 @@
 # An even beat
 
-**Problem.** After the pause, a save gave each core of a full node about 270 ms of work, and held the job up by 680 to 1,100. The target for pause and slowdown together is 750.
+**Problem.** After the pause, a save gave each core of a full node about 270 ms of work, and held the job up by 680 to 1,100. The target for pause and slowdown together is 750. **It is missed:** they take 860 to 924, where 0.6.0 took 1,247 to 1,730 in the same turns.
 
 Figures are from 32 Zen 3 cores with Linux 6.18, replayed at 1 ms, with the shapes of the performance page, unless they say otherwise.
 
@@ -37,6 +37,57 @@ Each stream and each writer chose its own period. With a slow disk some were alw
 With every period fixed at 1/16 s, saves on a slow disk lost 770 to 790 ms, against 1,230 to 1,350, on a noisy host. But that would cap a core at 48 MB/s. So a quicker beat now needs a third of the node's workers to ask for it.
 
 A quota of 2.5 MB for each stream and beat gained nothing beyond that: 750 and 840 ms. It was not kept.
+
+## Each change
+These are a first save's slowdown in ms, three trials each in turns, on a host that took up to 14 s from the guest in a trial. The disk was fast in all.
+
+| | Slowdown | The mean core's work |
+|---|---|---|
+| None of the four | 1,027; 764; 632 | 332; 287; 259 |
+| All but the credit | 660; 603; 577 | 261; 258; 249 |
+| All but the tempo | 634; 715; 596 | 289; 305; 299 |
+| All | 587; 560; 619 | 291; 282; 288 |
+| None, with 100 MB and four times the link | 226; 278; 250 | 64; 71; 66 |
+| All, likewise | 295; 312; 264 | 72; 76; 67 |
+
+The two small fixes were not timed apart. On the fast link the changes gained nothing, and may have lost; those three trials had the busier host. Its saves took 1.0 to 1.1 s, against 0.9 to 1.0.
+
+**The credit nearly went,** since its naps add 35 ms of work and its gain was inside that noise. But one machine's ticks come together on all cores, which hides a worker that loses its core. Many machines' do not.
+So we replayed eight successive beats of a record on top of each other, as if they were eight machines. These are ms lost in 2 s of a save, on a quiet host.
+
+| | One machine | Eight, overlaid |
+|---|---|---|
+| Release 0.6.0 | 289; 275; 274 | 557; 544; 507 |
+| Without the credit | 252; 261; 252 | 541; 562; 484 |
+| With it | 228; 219; 238 | 450; 426; 471 |
+
+## What is left
+The pause is 300 to 350 ms and the beats' own work 280, so 750 needs beats that are nearly even. The busiest core of a beat still does 1.6 times the mean, and we did not find why a quota does not lower that.
+Idle agents cost 0.12 to 0.13%. In a profile, a follower's time was 37% its heartbeat, 34% its soundings and 15% Go's scheduler, and the leader took three times as much. We saw nothing cheap to remove.
+Since an idle agent still runs, the question for many machines was not asked again.
+
+## Other state, bindings and peers
+One quiet trial each gave 876 ms for state by value, with a pause of 376, and 1,243 ms for open water, with 2.7 s of the agents for a GiB. The first has the C calls that Fortran and Python make; neither language was itself in the loop.
+
+The rest ran on a machine with a load of 25 to 85, three times in turns.
+
+| Three nodes of two ranks, at 1 ms | Lost, % | A later checkpoint, ms | Idle, % |
+|---|---|---|---|
+| Kedge, in memory, 156 MB a rank | 0.68-1.14 | 140 and 169 of slowdown, as medians | 0.53-0.64 |
+| SCR 3.1.0 | 0.55-0.90 | 832-1,362 | 0 |
+| Kedge, with a disk and a limited link, 78 MB | 0.82-1.00 | 212-241 | 0.59-1.18 |
+| SCR | 3.09-3.37 | 2,389-2,617 | 0 |
+
+In memory the target of half is missed. The load makes idle agents dear, and the first save's new memory cost 2 s, which the benchmark counts for three saves in ten.
+
+| Milliseconds, for 64 MiB a rank | 0.6.0 | Now |
+|---|---|---|
+| VeloC's pause: memory; a file | 6-13; 53-87 | 11-19; 49-81 |
+| SCR's pause, with a file for each rank that also goes to the prefix | 221-378 | 238-283 |
+| A restore with no outputs | 69-154 | 59-117 |
+| With 250 MiB of rows in `kedge_output_path`; in `--output` | 968-2,063; 700-846 | 948-1,120; 858-3,219 |
+
+VeloC's pause for memory was 3 to 6 ms longer in each turn, which was not traced. The worst cost is the restore of outputs, about 4 s for each GiB of saved rows. It was not mended.
 
 ## The nodes' writes to disk
 A save writes each packed byte twice, on its own node and on the partner. Nothing here raises that, and a spare now writes its first copy packed. These ways to lower it were weighed on paper.
