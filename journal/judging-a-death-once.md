@@ -51,7 +51,7 @@ The simulation checks after each step that a living node has had its time to con
 
 A job of 64 ranks and 72 agents was held to two cores, beside 8, 16, 32 and then 64 spinning processes, for 40 s each. No node went down. A model that had not written the change tried 28 strains on each build: stops of up to 2 s, cuts of up to 2.2 s, losses of 2 to 30% and queues of 2 s. The old and the new build each called one living node lost, the leader or its neighbor at 20 to 30% loss. That model also found two guards with no test, which now have one.
 
-The scenario `silence-after-stalls` cuts one node off as another's agent freezes, and requires that the first is lost well before the second.
+The scenario `silence-after-stalls` cuts one node off as another's agent freezes, and requires that the first is lost well before the second. It shows nothing if the machine is so busy that the stalls end the sessions, and so it missed its planted bug in CI. A test on a simulated clock now catches that bug.
 
 ## Results
 

@@ -84,7 +84,6 @@ plant one-copy-listed diskless-tight 8 internal/control/coordinator/confirm/repo
 plant kept-has-one-copy diskless-repair "the checkpoint to outlast" internal/control/coordinator/copies/health.go 's/Pared || k.SingleCopy()/Pared || k.Saved()/'
 plant lacking-rank-outvoted set-up "one set-up on all ranks" internal/control/coordinator/recall/recall.go 's/Recalled: !total.Lacking/Recalled: true/'
 plant good-node-blamed bad-node "no blame for the program" internal/launch/blame/judge.go 's/if d.State, v.Nodes = state, append/if d.State, v.Nodes = min(state, pb.Blame_BLAMED), append/'
-plant silent-host-gets-leeway silence-after-stalls "a silent host" internal/control/cluster/hail.go 's/if !h.quiet(timing.Glance) ||/if true ||/'
 plant sick-rack-kept grey-loss-5 "the job stayed" internal/launch/supervisor/sick.go 's/if len(groups) == 0 {/if true {/'
 plant sick-rack-replaced-one-by-one grey-loss-5-large-rack "relaunches for the sickness" internal/launch/supervisor/sick.go 's/append(names, group...)/append(names, group[:min(1, len(group))]...)/'
 plant keepers-release-at-once keeper-job 16 internal/control/coordinator/handover/donors.go 's/if h.atStake(k) && h.unsettled/if !h.fleet.Keepers.Only() \&\& h.atStake(k) \&\& h.unsettled/'

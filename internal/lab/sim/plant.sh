@@ -164,4 +164,7 @@ plant keepers-in-one-row control/coordinator/roles/zones.go 's/zones = ro.cat.Ke
 packages=(./internal/lab/sim)
 plant cachers-untold control/coordinator/copies/copies.go 's/range c.Caches.Of(b) {/range c.Caches.Of(b)[:0] {/' TestAThirdOfTheNodesAreLostAndOnlyTheirShareIsReadFromTheStore
 plant told-rank-overtaken control/coordinator/restores/newer.go 's/t.untold < run.Size/t.untold == 0/' TestAThirdOfTheNodesComeBackWhileTheStoreIsRead
+
+packages=(./internal/control/cluster)
+plant silent-host-gets-leeway control/cluster/hail.go 's/if !h.quiet(timing.Glance) ||/if true ||/' TestAHailBearsWhatSlowHostsForetell
 exit $missed
