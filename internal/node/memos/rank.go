@@ -67,7 +67,7 @@ func (k *Rank) enter(setUp snapshot.SetUp) {
 	s := k.shelf
 	s.raiseFloor(setUp.Floor)
 	if setUp.Launch > s.stamp {
-		s.launch = launch{stamp: setUp.Launch, run: k.run, begun: map[uint32]bool{}, wanted: map[uint32]bool{}, votes: map[pb.MemoKey]*pb.MemoVote{}}
+		s.launch = newLaunch(setUp.Launch, k.run)
 		for _, m := range s.memos {
 			m.SetOwn(false)
 		}

@@ -42,9 +42,13 @@ type launch struct {
 	votes      map[pb.MemoKey]*pb.MemoVote
 }
 
+func newLaunch(stamp, run uint64) launch {
+	return launch{stamp: stamp, run: run, begun: map[uint32]bool{}, wanted: map[uint32]bool{}, votes: map[pb.MemoKey]*pb.MemoVote{}}
+}
+
 // New returns an empty shelf.
 func New(b *board.Board, pool *tier.Pool) *Shelf {
-	return &Shelf{Board: b, pool: pool, memos: map[name]*tier.Memo{}, fetching: fetching{tries: map[name]*try{}}}
+	return &Shelf{Board: b, pool: pool, memos: map[name]*tier.Memo{}, launch: newLaunch(0, 0), fetching: fetching{tries: map[name]*try{}}}
 }
 
 // held returns nil if the memo is not here.
