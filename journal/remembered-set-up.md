@@ -81,7 +81,17 @@ These are the model's own timers, in three pairs of a first launch and a relaunc
 
 ## Against saving the same data in every checkpoint
 
-These are projections by `kedge plan`, of runtime lost in %. Either way spares 192 s of 240 s. Saving spares it in each new allocation too.
+`test/measure/set-up.sh` loses one of 4 nodes, with 16 ranks that each have 32 MiB of state and 16 MiB of set-up, which takes 5 s. These are three runs in turn, at a load of 70 to 130 on 32 cores, so only the first column's large difference is sure. No quiet machine was free.
+
+| | From the fault to the first step, s | From a call to saved, s |
+|---|---|---|
+| Computed | 6.49, 6.95, 7.10 | 0.129, 0.172, 0.148 |
+| Remembered | 1.10, 1.01, 1.21 | 0.150, 0.145, 0.156 |
+| Saved | 0.76, 0.94, 0.97 | 0.164, 0.231, 0.200 |
+
+Remembering took the slowest rank 0.1 s, once. Saving resumes a little sooner, since it has no vote of its own, and pays for that at every checkpoint.
+
+The figures for whole campaigns are projections by `kedge plan`, of runtime lost in %. Either way spares 192 s of 240 s. Saving spares it in each new allocation too.
 
 | | Halyard, through the store | by a job of keepers | The largest sites, through the store | by a job of keepers |
 |---|---|---|---|---|
