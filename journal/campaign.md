@@ -91,6 +91,18 @@ The plan got `--save-time`, which the trial sets so that as many faults hit a sa
 
 The mean of each cause is within 13%. Work redone misses seed 5 by 36%, since it is the sum of only six faults. The other two schedules were not checked, and the plan has no bad nodes.
 
+**With keepers and a remembered set-up** the check was made again, on 32 nodes and a busy machine. The plan had the rates of seed 2.
+
+| | Shrinking: planned | Seed 3 | 4 | A small job: planned | Seed 3 | 4 |
+|---|---|---|---|---|---|---|
+| Lost | 30.6 | 29.8 | 30.1 | 26.7 | 27.5 | 29.4 |
+| Checkpoints | 0.71 | **1.06** | **0.98** | 0.76 | **0.97** | **1.11** |
+| Redone | 2.50 | 2.21 | 2.58 | 2.28 | 2.24 | **1.77** |
+| Resuming | 3.77 | 3.78 | 3.99 | 3.20 | 3.23 | **4.19** |
+| Allocations, with the keepers | 9.58 | 8.74 | 8.58 | 6.54 | 7.23 | **8.43** |
+
+The means are within 17%, except for the checkpoints, which miss by 27 to 30%. Their pause is an input, and the later trials ran four at a time, beside more of other work. With each trial's own pause the plan is within 4%. At first it also gave the small job twice its cost, since it started the keepers as a chain does, a quarter of so short an allocation ahead. It got `--keeper-ahead` before seeds 3 and 4 were drawn.
+
 ## `kedge status` against the clock
 
 On seeds 4 to 7, its work was within 1% and its node-hours within 2%. It gave 40.3 to 42.5% lost, which is 2.3 to 2.5 points under the clock's figure without the free core. It cannot see the 3 s in which `kedge run` waits for a silent node's shell.
