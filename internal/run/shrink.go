@@ -117,7 +117,7 @@ func (s *shrinker) consider(status *pb.Status) {
 	s.begun = true
 	wanted := cmp.Or(chosen, price.Keepers)
 	s.work.Go(func() {
-		if err := s.shrink(&pb.Shrink{Wanted: wanted, Most: max(wanted, price.Nodes*3/4)}); err != nil && s.ctx.Err() == nil {
+		if err := s.shrink(&pb.Shrink{Wanted: wanted, Most: max(wanted, price.Nodes*3/4), Grows: chosen == 0}); err != nil && s.ctx.Err() == nil {
 			s.runner.emit(Event{Kind: "drain", Text: err.Error()})
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/sizing"
+	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -77,6 +78,10 @@ func (m *machine) work() {
 		running := slices.DeleteFunc(slices.Clone(tasks), func(t *pb.Task) bool { return !unfinished(t) })
 		running = running[:min(len(running), sizing.KeeperFetches)]
 		for _, t := range tasks {
+			if _, ordered := m.moved[t.Id]; !ordered && t.Kind == pb.Task_FETCH {
+				m.moved[t.Id] = 0
+				m.requireLacking(t)
+			}
 			if slices.Contains(running, t) {
 				if m.moved[t.Id] += m.link / float64(len(running)); m.moved[t.Id] >= halyardBundle {
 					up.Report.Holdings = append(up.Report.Holdings, m.holdings[t.Source.Bundle.Id])
@@ -89,6 +94,20 @@ func (m *machine) work() {
 	}
 }
 
+// requireLacking is called as a fetch is ordered. A keeper that joins later may bring a third copy, but none is made.
+func (m *machine) requireLacking(ordered *pb.Task) {
+	b, cover := ordered.Source.Bundle, m.c.fleet.Cover()
+	for _, h := range m.c.copies.OwnHolders(b) {
+		cover.Add(h.Node.Place())
+	}
+	for _, t := range m.c.tasks.All() {
+		if t.Kind == pb.Task_FETCH && !t.Ended() && t.Bundle().Id == b.Id && t.ID() != ordered.Id {
+			cover.Add(t.Node.Place())
+		}
+	}
+	require.False(m, cover.Suffices(), "a copy too many")
+}
+
 // shrink does as `kedge run` would, and returns the leader's answer.
 func (m *machine) shrink() *pb.Answer {
 	price := m.c.keepers.Price()
@@ -96,7 +115,7 @@ func (m *machine) shrink() *pb.Answer {
 		m.pass(time.Second)
 		require.Less(m, m.now.Sub(began), time.Minute, "no price")
 	}
-	m.c.Command(2, &pb.Command{Verb: pb.Command_SHRINK, Shrink: &pb.Shrink{Wanted: price.Keepers, Most: price.Nodes * 3 / 4}})
+	m.c.Command(2, &pb.Command{Verb: pb.Command_SHRINK, Shrink: &pb.Shrink{Wanted: price.Keepers, Most: price.Nodes * 3 / 4, Grows: true}})
 	for began := m.now; m.answers[2] == nil; m.pass(time.Second) {
 		require.Less(m, m.now.Sub(began), time.Hour, "no answer")
 	}
@@ -112,7 +131,7 @@ func TestTheEndCostsAQuarterOfItsNodeHours(t *testing.T) {
 	keepers, gathered := len(answer.Status.Keepers.Nodes), m.now.Sub(began).Seconds()
 	t.Logf("a second took the leader and this model %v", time.Since(clock)/time.Duration(gathered))
 	for _, b := range m.c.runs.NewestSaved().Bundles {
-		require.Len(t, m.c.copies.Holders(b), 2)
+		require.GreaterOrEqual(t, len(m.c.copies.Holders(b)), 2)
 	}
 	m.pass(10 * time.Second)
 	require.Equal(t, m.c.tasks.SlotsInAll(), m.c.tasks.Busy(), "the keepers fill the store")
@@ -121,6 +140,15 @@ func TestTheEndCostsAQuarterOfItsNodeHours(t *testing.T) {
 	share := (float64(keepers)*drain + float64(nodes-keepers)*gathered) / (float64(nodes) * drain)
 	t.Logf("%d keepers had all after %.0f s, so a drain of %.0f s costs %.1f%% of its node-hours", keepers, gathered, drain, 100*share)
 	require.Less(t, share, 0.25)
+}
+
+func TestSlowKeepersAreJoinedByMore(t *testing.T) {
+	m := newMachine(t, 256, 8e12)
+	m.link /= 4
+	answer := m.shrink()
+	require.Empty(t, answer.Error)
+	best := placement.Ending{Nodes: 256, Bytes: 2 * 256 * halyardBundle, Copies: 2, Rate: m.link, Drain: 1024 * time.Second}.Best()
+	require.InEpsilon(t, best, len(answer.Status.Keepers.Nodes), 0.2)
 }
 
 func TestSmallKeepersAreMoreKeepers(t *testing.T) {

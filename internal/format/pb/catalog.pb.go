@@ -515,8 +515,9 @@ type Keepers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`                                                                           // sorted
 	Zones         map[string]string      `protobuf:"bytes,2,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by rack, as the job had them
-	Wanted        uint32                 `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`                                                                        // these two as in Shrink
+	Wanted        uint32                 `protobuf:"varint,3,opt,name=wanted,proto3" json:"wanted,omitempty"`                                                                        // these three as in Shrink
 	Most          uint32                 `protobuf:"varint,4,opt,name=most,proto3" json:"most,omitempty"`
+	Grows         bool                   `protobuf:"varint,7,opt,name=grows,proto3" json:"grows,omitempty"`
 	Released      uint64                 `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"`                   // the version at which the roster dropped the other nodes; 0 until then
 	CalledOff     string                 `protobuf:"bytes,6,opt,name=called_off,json=calledOff,proto3" json:"called_off,omitempty"` // why
 	unknownFields protoimpl.UnknownFields
@@ -579,6 +580,13 @@ func (x *Keepers) GetMost() uint32 {
 		return x.Most
 	}
 	return 0
+}
+
+func (x *Keepers) GetGrows() bool {
+	if x != nil {
+		return x.Grows
+	}
+	return false
 }
 
 func (x *Keepers) GetReleased() uint64 {
@@ -2500,12 +2508,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\acession\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionR\acession\x12\x1e\n" +
 	"\n" +
 	"given_back\x18\x8d\x01 \x01(\bR\tgivenBack\x12)\n" +
-	"\akeepers\x18\xf4\x03 \x01(\v2\x0e.kedge.KeepersR\akeepers\"\xf1\x01\n" +
+	"\akeepers\x18\xf4\x03 \x01(\v2\x0e.kedge.KeepersR\akeepers\"\x87\x02\n" +
 	"\aKeepers\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12/\n" +
 	"\x05zones\x18\x02 \x03(\v2\x19.kedge.Keepers.ZonesEntryR\x05zones\x12\x16\n" +
 	"\x06wanted\x18\x03 \x01(\rR\x06wanted\x12\x12\n" +
-	"\x04most\x18\x04 \x01(\rR\x04most\x12\x1a\n" +
+	"\x04most\x18\x04 \x01(\rR\x04most\x12\x14\n" +
+	"\x05grows\x18\a \x01(\bR\x05grows\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\x04R\breleased\x12\x1d\n" +
 	"\n" +
 	"called_off\x18\x06 \x01(\tR\tcalledOff\x1a8\n" +

@@ -363,8 +363,9 @@ func (x *Command) GetLeftMs() int64 {
 type Shrink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wanted        uint32                 `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	Most          uint32                 `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"` // if those lack the room
-	Stay          []string               `protobuf:"bytes,3,rep,name=stay,proto3" json:"stay,omitempty"`  // nodes that cannot be given back in any case
+	Most          uint32                 `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"`   // if those lack the room
+	Stay          []string               `protobuf:"bytes,3,rep,name=stay,proto3" json:"stay,omitempty"`    // nodes that cannot be given back in any case
+	Grows         bool                   `protobuf:"varint,4,opt,name=grows,proto3" json:"grows,omitempty"` // to more than are wanted, if they gather so slowly that this costs less
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +419,13 @@ func (x *Shrink) GetStay() []string {
 		return x.Stay
 	}
 	return nil
+}
+
+func (x *Shrink) GetGrows() bool {
+	if x != nil {
+		return x.Grows
+	}
+	return false
 }
 
 type Stage struct {
@@ -950,11 +958,12 @@ const file_operator_proto_rawDesc = "" +
 	"\x06SHRINK\x10\xf4\x03\x12\r\n" +
 	"\bRELAUNCH\x10\xac\x02\x12\f\n" +
 	"\aREQUEUE\x10\xc8\x01\"\x04\b\x16\x10\x16B\a\n" +
-	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"H\n" +
+	"\x05_stepJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"^\n" +
 	"\x06Shrink\x12\x16\n" +
 	"\x06wanted\x18\x01 \x01(\rR\x06wanted\x12\x12\n" +
 	"\x04most\x18\x02 \x01(\rR\x04most\x12\x12\n" +
-	"\x04stay\x18\x03 \x03(\tR\x04stay\"R\n" +
+	"\x04stay\x18\x03 \x03(\tR\x04stay\x12\x14\n" +
+	"\x05grows\x18\x04 \x01(\bR\x05grows\"R\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x12\n" +

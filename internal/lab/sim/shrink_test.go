@@ -129,7 +129,7 @@ func (e *ending) supervise(a *allocation) {
 		e.ask(a, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
 		e.drain = a.asked
 	case !unanswered(e.shrink) && !e.shrinkIsOver:
-		e.ask(a, &pb.Command{Verb: pb.Command_SHRINK, Shrink: &pb.Shrink{Wanted: 1 + w.rand.Uint32N(4), Most: uint32(len(w.nodes) * 2 / 3), Stay: []string{"node0"}}})
+		e.ask(a, &pb.Command{Verb: pb.Command_SHRINK, Shrink: &pb.Shrink{Wanted: 1 + w.rand.Uint32N(4), Most: uint32(len(w.nodes) * 2 / 3), Stay: []string{"node0"}, Grows: true}})
 		e.shrink = a.asked
 	}
 	a.asked = request{}

@@ -13,12 +13,13 @@ import (
 // If the keepers lack the room, the next try has one part in growth more of them.
 const growth = 16
 
-// choose returns the keepers: the leader, those of staying that are up, and as many more as are wanted, or as the copies need.
+// choose returns the keepers: the leader, those that are to stay and are up, and as many more as are wanted, or as the copies need.
 // Otherwise it says why no choice will do.
-func (ke *Keepers) choose(staying []string, wanted, most uint32, zones map[string]string) (keepers *pb.Keepers, why string) {
+func (ke *Keepers) choose(wish *pb.Shrink, zones map[string]string) (keepers *pb.Keepers, why string) {
+	wanted, most := wish.GetWanted(), wish.GetMost()
 	needed, own := ke.needed(), slices.Concat(ke.fleet.Live(), ke.fleet.Keepers.Leavers())
 	stays := map[string]bool{ke.term.Config().Hello.Name: true}
-	for _, name := range staying {
+	for _, name := range wish.GetStay() {
 		stays[name] = true
 	}
 	anyDisk := slices.ContainsFunc(own, func(n *fleet.Node) bool { return !n.Hello().Diskless })
@@ -44,7 +45,7 @@ func (ke *Keepers) choose(staying []string, wanted, most uint32, zones map[strin
 			count++
 		}
 		if names, fits := ke.suffice(line[:count], needed, copies); fits {
-			return &pb.Keepers{Names: names, Zones: zones, Wanted: wanted, Most: most}, ""
+			return &pb.Keepers{Names: names, Zones: zones, Wanted: wanted, Most: most, Grows: wish.GetGrows()}, ""
 		}
 	}
 	if len(stays) >= len(own) || int(wanted) >= len(own) {

@@ -25,7 +25,7 @@ type plan struct {
 func (ke *Keepers) gather() {
 	needed := ke.needed()
 	wanted := func(t *tasks.Task) bool {
-		return t.Node.Keeper() && slices.Contains(needed, t.Checkpoint)
+		return t.Node.Keeper() && slices.Contains(needed, t.Checkpoint) && (t.Node.Holding(t.Bundle().Id) != nil || ke.lacksCopyOn(t.Node, t.Bundle()))
 	}
 	for _, t := range ke.fetches() {
 		if !wanted(t) {
@@ -44,10 +44,28 @@ func (ke *Keepers) gather() {
 	for _, n := range ke.fleet.Live() {
 		for ; len(ke.plan.queues[n]) > 0 && ke.hasTurn(n); ke.plan.queues[n] = ke.plan.queues[n][1:] {
 			if it := ke.plan.queues[n][0]; ke.lacksCopyOn(n, it.bundle()) {
-				ke.inspector.Fetch(n, it.checkpoint, it.position).Repairs = true
+				ke.fetch(n, it)
 			}
 		}
 	}
+}
+
+func (ke *Keepers) fetch(n *fleet.Node, it item) {
+	t := ke.inspector.Fetch(n, it.checkpoint, it.position)
+	finish := t.Finish
+	t.Repairs, t.Finish = true, func(report *pb.TaskReport) {
+		ke.fetched += t.Done()
+		finish(report)
+	}
+}
+
+// moved counts the bytes that keepers have read at this leader's orders, whatever has come of them.
+func (ke *Keepers) moved() int64 {
+	bytes := ke.fetched
+	for _, t := range ke.fetches() {
+		bytes += t.Done()
+	}
+	return bytes
 }
 
 // aheadFetches wait on each keeper. Bundles of one size all end together, and its link would idle until the next orders came.
@@ -57,7 +75,7 @@ func (ke *Keepers) hasTurn(n *fleet.Node) bool {
 	return ke.tasks.Rested(n, pb.Task_FETCH, sizing.KeeperFetches+aheadFetches)
 }
 
-// lacksCopyOn reports whether what was planned still helps. A keeper that was away may have brought a copy back.
+// lacksCopyOn reports whether what was planned still helps. A keeper that has just come may have brought a copy.
 func (ke *Keepers) lacksCopyOn(n *fleet.Node, b *pb.Bundle) bool {
 	cover := ke.fleet.Cover()
 	for _, h := range ke.copies.OwnHolders(b) {

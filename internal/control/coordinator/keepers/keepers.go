@@ -35,6 +35,8 @@ type Keepers struct {
 	collector *collect.Collector
 
 	plan      plan
+	sample    sample
+	fetched   int64 // by the fetches that have ended
 	proofs    *storework.Proofs
 	dismissed []Farewell // they have yet to be told
 }
@@ -101,16 +103,21 @@ func (ke *Keepers) Status() *pb.KeepersStatus {
 			s.Nodes = append(s.Nodes, n.Name())
 		}
 	}
+	s.BytesDone, s.Bytes = ke.progress()
+	return s
+}
+
+// progress returns the bytes of the copies that the keepers have, and of all that they are to have.
+func (ke *Keepers) progress() (done, all int64) {
 	wanted := ke.fleet.CopiesWanted()
 	for _, k := range ke.needed() {
 		for _, b := range k.Record.Bundles {
-			s.Bytes += int64(wanted) * b.Bytes
-			s.BytesDone += int64(min(wanted, len(ke.copies.OwnHolders(b)))) * b.Bytes
+			all += int64(wanted) * b.Bytes
+			done += int64(min(wanted, len(ke.copies.OwnHolders(b)))) * b.Bytes
 		}
 	}
 	for _, t := range ke.fetches() {
-		s.BytesDone += t.Done()
+		done += t.Done()
 	}
-	s.BytesDone = min(s.BytesDone, s.Bytes)
-	return s
+	return min(done, all), all
 }

@@ -38,7 +38,7 @@ func (ke *Keepers) Shrink(wish *pb.Shrink) func() (done bool, err error) {
 		var keepers *pb.Keepers
 		why := ke.obstacle()
 		if why == "" {
-			keepers, why = ke.choose(wish.GetStay(), wish.GetWanted(), wish.GetMost(), ke.zones())
+			keepers, why = ke.choose(wish, ke.zones())
 		}
 		if why != "" {
 			return true, keepsItsNodes(why)
@@ -97,8 +97,10 @@ func (ke *Keepers) stepShrinking() {
 	}
 	chosen, why := ke.cat.Keepers, ke.obstacle()
 	named := func(n *fleet.Node, name string) bool { return n.Name() == name }
-	if why == "" && (!slices.EqualFunc(ke.fleet.Live(), chosen.Names, named) || ke.plan.noRoom) {
-		chosen, why = ke.choose(chosen.Names, chosen.Wanted, chosen.Most, chosen.Zones)
+	wish := &pb.Shrink{Stay: chosen.Names, Wanted: ke.wantedNow(chosen), Most: chosen.Most, Grows: chosen.Grows}
+	outdated := wish.Wanted > chosen.Wanted || ke.plan.noRoom || !slices.EqualFunc(ke.fleet.Live(), chosen.Names, named)
+	if why == "" && outdated {
+		chosen, why = ke.choose(wish, chosen.Zones)
 	}
 	switch {
 	case why != "":
