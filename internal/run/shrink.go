@@ -85,22 +85,26 @@ func checkShrink(c *Config) error {
 
 // shrinker gives most nodes back during the last drain. A nil one keeps them.
 type shrinker struct {
-	runner *runner
-	ctx    context.Context
-	slurm  *slurm.Shrinker // nil on plain hosts, whose agents just end
-	begun  bool
-	work   sync.WaitGroup
-	left   atomic.Int64 // the nodes, once the others have gone
+	runner           *runner
+	ctx              context.Context
+	slurm            *slurm.Shrinker // nil on plain hosts, whose agents just end
+	made             time.Time
+	begun, explained bool
+	work             sync.WaitGroup
+	left             atomic.Int64 // the nodes, once the others have gone
 }
 
 // newShrinker returns the one for a job's last drain, which lasts until ctx ends.
 func newShrinker(ctx context.Context, r *runner, result *Result) *shrinker {
 	// Only the nodes themselves can free their disks, or say what became of a call that is still open.
 	needsNodes := r.Clean && result.Outcome == Finished || result.Undecided
+	if needsNodes && r.Shrink.asked() {
+		r.emit(Event{Kind: "drain", Text: "the allocation keeps all of its nodes, since they have yet to be cleaned, or to end the last save"})
+	}
 	if !wishesToShrink(&r.Config) || needsNodes || whyNoShrinking(&r.Config) != "" || r.site.agents == nil {
 		return nil
 	}
-	return &shrinker{runner: r, ctx: ctx, slurm: r.site.slurm.Shrinker(patience(&r.Config, r.emit))}
+	return &shrinker{runner: r, ctx: ctx, made: time.Now(), slurm: r.site.slurm.Shrinker(patience(&r.Config, r.emit))}
 }
 
 // consider is given each status during the drain, by the goroutine that asks for them.
@@ -111,7 +115,12 @@ func (s *shrinker) consider(status *pb.Status) {
 	s.runner.nodes = cmp.Or(int(s.left.Load()), s.runner.nodes)
 	price, chosen := status.GetShrinkPrice(), s.runner.Shrink.keepers()
 	pays := price.GetGainMs() >= leastGain.Milliseconds() || chosen > 0
-	if s.begun || price == nil || !pays || !facts.HeldBy(status, s.runner.site.allocation) {
+	if s.begun || price == nil || !facts.HeldBy(status, s.runner.site.allocation) {
+		return
+	} else if price.Obstacle != "" {
+		s.explain(price.Obstacle)
+		return
+	} else if !pays {
 		return
 	}
 	s.begun = true
@@ -121,6 +130,18 @@ func (s *shrinker) consider(status *pb.Status) {
 			s.runner.emit(Event{Kind: "drain", Text: err.Error()})
 		}
 	})
+}
+
+// explain says once why the nodes stay, if the drain has lasted long enough for that to matter. The obstacle may yet pass.
+func (s *shrinker) explain(obstacle string) {
+	patience := leastGain
+	if s.runner.Shrink.keepers() > 0 {
+		patience = waits.LookEvery
+	}
+	if !s.explained && time.Since(s.made) > patience {
+		s.explained = true
+		s.runner.emit(Event{Kind: "drain", Text: "the allocation keeps all of its nodes for now, since " + obstacle})
+	}
 }
 
 // nextLook returns the time until the next status of a drain. All nodes idle until the first that has a price.

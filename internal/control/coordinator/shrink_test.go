@@ -163,3 +163,17 @@ func TestKeepersThatAreTooSmallAreRefusedBeforeAnythingMoves(t *testing.T) {
 	require.Nil(t, m.c.cat.Keepers)
 	require.Len(t, m.c.fleet.Live(), 256)
 }
+
+func TestNoNodeGoesWhileOthersAreAwayWithAPin(t *testing.T) {
+	m := newMachine(t, 256, 8e12)
+	older := m.c.cat.Checkpoints[0].Record
+	require.Empty(t, m.ask(&pb.Command{Verb: pb.Command_PIN, Id: older.Id}).Error)
+	for _, h := range slices.Clone(m.c.copies.Holders(older.Bundles[1])) {
+		up := m.ups[h.Node.Session()-1]
+		up.Report.Holdings = slices.DeleteFunc(up.Report.Holdings, func(h *pb.Holding) bool { return h.Bundle == older.Bundles[1].Id })
+	}
+	m.c.Disconnect(200, m.now)
+	m.pass(5 * time.Second)
+	require.Contains(t, m.c.keepers.Price().GetObstacle(), "away")
+	require.Contains(t, m.ask(&pb.Command{Verb: pb.Command_SHRINK, Shrink: &pb.Shrink{Wanted: 32, Most: 128}}).Error, "away")
+}

@@ -134,7 +134,7 @@ type Status struct {
 	RelaunchUnixMs  int64                  `protobuf:"varint,301,opt,name=relaunch_unix_ms,json=relaunchUnixMs,proto3" json:"relaunch_unix_ms,omitempty"`      // when a leader of this epoch last took a RELAUNCH
 	StartBarred     string                 `protobuf:"bytes,202,opt,name=start_barred,json=startBarred,proto3" json:"start_barred,omitempty"`                  // why the next agents would refuse to start; added by the command that asked
 	Keepers         *KeepersStatus         `protobuf:"bytes,500,opt,name=keepers,proto3" json:"keepers,omitempty"`                                             // set while the job is on keepers, or on its way to them
-	ShrinkPrice     *ShrinkPrice           `protobuf:"bytes,501,opt,name=shrink_price,json=shrinkPrice,proto3" json:"shrink_price,omitempty"`                  // set while a SHRINK could begin
+	ShrinkPrice     *ShrinkPrice           `protobuf:"bytes,501,opt,name=shrink_price,json=shrinkPrice,proto3" json:"shrink_price,omitempty"`                  // set while somebody waits for a drain
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -597,6 +597,7 @@ type ShrinkPrice struct {
 	GainMs        int64                  `protobuf:"varint,3,opt,name=gain_ms,json=gainMs,proto3" json:"gain_ms,omitempty"` // as a time of all the nodes
 	GatherMs      int64                  `protobuf:"varint,4,opt,name=gather_ms,json=gatherMs,proto3" json:"gather_ms,omitempty"`
 	DrainMs       int64                  `protobuf:"varint,5,opt,name=drain_ms,json=drainMs,proto3" json:"drain_ms,omitempty"` // that is left
+	Obstacle      string                 `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`               // why no SHRINK could begin now; nothing else is set then
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +665,13 @@ func (x *ShrinkPrice) GetDrainMs() int64 {
 		return x.DrainMs
 	}
 	return 0
+}
+
+func (x *ShrinkPrice) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
 }
 
 // KeepersStatus is how far keepers have gathered what the store lacks.
@@ -2258,13 +2266,14 @@ const file_status_proto_rawDesc = "" +
 	"\akeepers\x18\xf4\x03 \x01(\v2\x14.kedge.KeepersStatusR\akeepers\x126\n" +
 	"\fshrink_price\x18\xf5\x03 \x01(\v2\x12.kedge.ShrinkPriceR\vshrinkPriceB\x0e\n" +
 	"\f_memory_modeB\x13\n" +
-	"\x11_store_free_bytesJ\x04\bP\x10Q\"\x8e\x01\n" +
+	"\x11_store_free_bytesJ\x04\bP\x10Q\"\xaa\x01\n" +
 	"\vShrinkPrice\x12\x18\n" +
 	"\akeepers\x18\x01 \x01(\rR\akeepers\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x17\n" +
 	"\again_ms\x18\x03 \x01(\x03R\x06gainMs\x12\x1b\n" +
 	"\tgather_ms\x18\x04 \x01(\x03R\bgatherMs\x12\x19\n" +
-	"\bdrain_ms\x18\x05 \x01(\x03R\adrainMs\"\xa9\x01\n" +
+	"\bdrain_ms\x18\x05 \x01(\x03R\adrainMs\x12\x1a\n" +
+	"\bobstacle\x18\x06 \x01(\tR\bobstacle\"\xa9\x01\n" +
 	"\rKeepersStatus\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1d\n" +

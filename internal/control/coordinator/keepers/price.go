@@ -19,10 +19,12 @@ const (
 	sampleBeats = 4
 )
 
-// Price returns what shrinking now would gain, or nil if the allocation cannot shrink yet. The gain is 0 while the store's rate is not known.
+// Price returns what shrinking now would gain, or nil if it is too early to say. The gain is 0 while the store's rate is not known.
 func (ke *Keepers) Price() *pb.ShrinkPrice {
-	if ke.cat.Drain.Id == 0 || !ke.cat.Drain.Final || ke.fleet.Keepers.Only() || !ke.mayJudge() || ke.obstacle() != "" {
+	if ke.cat.Drain.Id == 0 || !ke.cat.Drain.Final || ke.fleet.Keepers.Only() || !ke.mayJudge() {
 		return nil
+	} else if why := ke.obstacle(); why != "" {
+		return &pb.ShrinkPrice{Obstacle: why}
 	}
 	e := placement.Ending{Nodes: len(ke.fleet.Live()), Copies: ke.fleet.CopiesWanted(), Rate: guessedRate, Drain: ke.drainLeft()}
 	var largest int64
