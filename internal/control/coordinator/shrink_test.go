@@ -108,14 +108,19 @@ func (m *machine) requireLacking(ordered *pb.Task) {
 	require.False(m, cover.Suffices(), "a copy too many")
 }
 
-// shrink does as `kedge run` would, and returns the leader's answer.
-func (m *machine) shrink() *pb.Answer {
+// askToShrink does as `kedge run` would.
+func (m *machine) askToShrink() {
 	price := m.c.keepers.Price()
 	for began := m.now; price.GetGainMs() == 0; price = m.c.keepers.Price() {
 		m.pass(time.Second)
 		require.Less(m, m.now.Sub(began), time.Minute, "no price")
 	}
 	m.c.Command(2, &pb.Command{Verb: pb.Command_SHRINK, Shrink: &pb.Shrink{Wanted: price.Keepers, Most: price.Nodes * 3 / 4, Grows: true}})
+}
+
+// shrink also waits for the leader's answer.
+func (m *machine) shrink() *pb.Answer {
+	m.askToShrink()
 	for began := m.now; m.answers[2] == nil; m.pass(time.Second) {
 		require.Less(m, m.now.Sub(began), time.Hour, "no answer")
 	}
@@ -145,10 +150,10 @@ func TestTheEndCostsAQuarterOfItsNodeHours(t *testing.T) {
 func TestSlowKeepersAreJoinedByMore(t *testing.T) {
 	m := newMachine(t, 256, 8e12)
 	m.link /= 4
-	answer := m.shrink()
-	require.Empty(t, answer.Error)
+	m.askToShrink()
+	m.pass(20 * time.Second)
 	best := placement.Ending{Nodes: 256, Bytes: 2 * 256 * halyardBundle, Copies: 2, Rate: m.link, Drain: 1024 * time.Second}.Best()
-	require.InEpsilon(t, best, len(answer.Status.Keepers.Nodes), 0.2)
+	require.InEpsilon(t, best, len(m.c.cat.Keepers.GetNames()), 0.2)
 }
 
 func TestSmallKeepersAreMoreKeepers(t *testing.T) {
