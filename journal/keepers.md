@@ -58,7 +58,14 @@ The first try at adding keepers went by the progress that the status shows, and 
 | `--shrink never` | | 45.4, 49.7, 49.1 s | 2,903, 3,184, 3,144 | |
 | Two bundles in a save | 14, 13, 12 | 48.8, 48.5, 46.6 s | 830, 805, 739 | 85, 80, 87% |
 
-The median was 25.6%, which missed the aim.
+The median was 25.6%, which missed the aim. With the hopeful guess, the quiet machine was no longer free. So these pairs ran side by side on a busy one, with diskless nodes, and half of each size and rate:
+
+| | Keepers | Durable after | Node-seconds | Of a link, while gathering |
+|---|---|---|---|---|
+| `--shrink never` | | 50.7, 51.5, 52.6 s | 3,244, 3,294, 3,364 | |
+| Four bundles in a save | 11, 9, 9 | 51.5, 51.5, 51.4 s | 825, 732, 720 | 70, 86, 90% |
+
+That is 25.4, 22.2 and 21.4%. The two tables differ in more than the guess, so they do not show its own gain. These gatherings are too short for keepers to be added, which only the model below has shown.
 
 These single runs are from a busy machine, and show only what each change did:
 
@@ -73,7 +80,7 @@ With bundles of 96 MiB, keepers reached 93% of a link of 2 Gbit/s, of which TCP 
 
 Each keeper is ordered two fetches more than the four that it runs, since bundles of one size end together. Its gain has not been measured: the model below has no lag in which the link could idle.
 
-`go test ./internal/control/coordinator -run TheEndCosts -v -ending-nodes 2048` has the real leader, with model links of 10 GB/s and bundles of 40 GB. The end costs 23.3% of its node-hours, at 512, 2,048 and 8,192 nodes. No run has had thousands of real agents.
+`go test ./internal/control/coordinator -run TheEndCosts -v -ending-nodes 2048` has the real leader, with model links of 10 GB/s and bundles of 40 GB. The end costs 23.3% of its node-hours, at 512 and 2,048 nodes, as it did at 8,192 with the first guess. No run has had thousands of real agents.
 
 ## What Slurm does
 
