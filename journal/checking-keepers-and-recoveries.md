@@ -36,7 +36,7 @@ The seven new fault scenarios passed 31 of 31 runs on two cores. The new scripts
 
 ## Finds
 
-**Keepers left with the only copies, and exit status 0.** Their launcher missed the 0.2 s in which the large job was listed as a donor, and took its own allocation for a rival. No record showed it: 40 small jobs had passed. It came from `keeper-job.sh` under `-stall 2s`, once in four runs. A script that stops the launcher then showed it at will, and its control passed. The recorder stalls launchers since. It had also excused keepers that said that they were not needed, which would have hidden this.
+**Keepers left with the only copies, and exit status 0.** Their launcher missed the 0.2 s in which the large job was listed as a donor, and took its own allocation for a rival. No record showed it: over 50 small jobs had passed. It came from `keeper-job.sh` under `-stall 2s`, once in four runs. A script that stops the launcher then showed it at will, and its control passed. The recorder stalls launchers since. It had also excused keepers that said that they were not needed, which would have hidden this.
 
 The fix had two halves. The lobby's half closed the loss. The other was to hold the large job until the keepers' launcher had spoken, and did nothing on the real programs, since the old launcher's own question counted. The simulation and the fault suite passed, because their old launcher asks nothing.
 
