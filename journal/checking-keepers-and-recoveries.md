@@ -42,6 +42,7 @@ The fix had two halves. The lobby's half closed the loss. The other was to hold 
 
 These cost only time:
 
+- After a job went to keepers, back, and to them again, three short allocations each waited for those keepers, though everything was durable.
 - Keepers on plain hosts stood by for ever once the large job's launcher had been killed.
 - Keepers with too little time were refused, but said that they stood by, and never gave the reason.
 - The loss of one keeper of three, while they stood by, ended the small job, though two domains were left.
@@ -49,6 +50,32 @@ These cost only time:
 - The first version of shrinking gathered only the newest checkpoint, so the one before it was listed as lost at each end. Its author had changed that by the time that a script was ready.
 
 The page said that keepers can hand the job on while the store is down. Every hand-over in the records waited for the store to answer, and the page now says so.
+
+Each has had a fix. Scripts for the endless wait and for the job that starts as keepers leave now pass. The others were not repeated singly.
+
+These were tried by hand, and held:
+
+- The next job started at a random moment around the hand-over, 25 times, and always resumed from the right step.
+- A watched program with an output went by way of keepers and then shrank, with its sets purged and the old disks wiped each time.
+- A job was preempted before and after it had shrunk, and came back whole. One that was cancelled after it had shrunk stayed cancelled.
+- Keepers died with the only copies of a pin, the job went on elsewhere, and later keepers got the same hosts. They drained the pin, and did not take it for a leftover.
+
+## After the last fixes
+
+Seven more records were made, at a load of up to 137. In the four that had keepers on hosts, the launchers stood still half of the time.
+
+| Records | Number | Episodes | Faults | Saved | Restores | Shards compared |
+|---|---|---|---|---|---|---|
+| Small jobs on hosts | 2 | 17 | 22 | 349 | 25 | 300 |
+| Small jobs in a chain on Slurm | 1 | 8 | 6 | 321 | 8 | 64 |
+| Shrinking on hosts | 2 | 24 | 43 | 356 | 32 | 369 |
+| Shrinking on Slurm | 1 | 4 | 4 | 61 | 4 | 56 |
+| Other faults, and strain | 1 | 21 | 38 | 364 | 24 | 288 |
+
+No promise was broken. The checker made two kinds of complaint:
+
+- Two ends with no fault of their own exited with 7. An earlier episode had wiped five nodes in four racks, and a pin with them, so promise 13 requires that.
+- Six pauses of 0.36 to 0.48 s came with no harm to the agent. They are within the bound of 0.5 s, but over the checker's own 0.3 s. Three came within 2 s in two separate records, which points to the machine's load. No earlier record had one, and the agents' scheduling had changed since, so a quiet machine should repeat this.
 
 ## Live nodes under strain
 
@@ -74,14 +101,16 @@ Of 2,000 seeds, two failed, and both were the checker's mistakes. Another model 
 - **Seed 645.** A second backup was put back before the operator had answered the first one's question. The checker looked for advice in a question that nobody had asked. The next restore does ask, with a way on.
 - **Seed 1606.** The only rank died with its row, and its call was still saved. With `--keep 1` that pushed out the checkpoint whose repair the test awaited. The test now follows the newer one.
 
-With keepers, seed 113 of `TestHandOversLoseNothing` failed, as the only one of 500. Each drain of the newest checkpoint was given up before it ended, for 200 s.
+With keepers, 500 seeds each of the hand-overs and of the small jobs had one failure each, 113 and 498, and the test of shrinking had none. Both were the product's. A new grace before hedging a bundle of one write outlasted the drain's deadline, so every drain was given up before it ended. After the fix, all 500 seeds of the hand-overs passed, and so did seed 498.
+
+One change to a test was refused. It raised the time for which a dead node may be awaited from 15 to 31 s, because the simulated peers heard dead nodes. The model was mended instead, and the limit stayed.
 
 ## Leads that were not followed
 
 - A node that is sick for coming and going keeps that cause if it then turns slow, so its row still counts as able to take copies until the saves show otherwise.
-- After a job went to keepers, back, and to them again, three short allocations each waited for those keepers, though everything was durable.
+- A drain's patience doubles only once a stream has shown progress. By reading, a store whose every first write outlasts `--attempt-deadline` would still get no checkpoint.
 - When every restore failed because no checkpoint was left, the launcher blamed and evicted a node.
 
 ## Not tried
 
-More than 12 nodes, watched programs by way of keepers, preemption during a gathering, and a Slurm newer than 22.05.
+More than 12 nodes in a job, the features' targets for speed, and a Slurm newer than 22.05.
