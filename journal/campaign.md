@@ -139,4 +139,7 @@ The person was needed for [the slow node](bad-nodes.md#hangs-and-slow-nodes), wh
 
 Six trials at once took 25 cores, and lost 30.9, 56.2 and 55.0%, and with a small job 28.0, 53.5 and 57.6. The last was worse than without, since the rig started the keepers after the job had stopped, and they were paid for and not used.
 
+After the fix for the slow node, four more trials ran on a machine whose host was busy: its cores waited for over a quarter of the time, and the pauses tripled. So only their counts can be trusted. The hard schedule needed no person, with or without a small job, and lost 56.5 and 57.3%. With a small job the ordinary one lost 37.5%, and the diskless one 58.0%.
+**That last trial needed a person,** since a `kedge run` ended with status 2 near a change of allocation. Its log was not kept, and the cause is not known. The result was still the unbroken run's.
+
 **What is left.** Spares alone are over half of the ordinary schedule's goal. On the hard one, the job waits 12 s for a node when it has no spare, loses the drain's lag with its first node, and reads the store five times. On the diskless one, 19 faults each cost a second or two that cannot be scaled. Kedge saves every 5 minutes in all of them, though Young's interval for the diskless schedule is about half of that.
