@@ -28,6 +28,7 @@ The last two had been called fixed, and their own scripts passed. Each fix had b
 | An archive lists only what is whole | Three commands at once beside a running job, about 220 runs, of which 14 were killed. Also damage on either side, a full disk, another user, a store of 0.6.0, VeloC's pairs of names, a watched job, and a bucket that cut and garbled answers. |
 | A packed month comes back | 25 of 30 variants equalled the unbroken run: headers, two files, quick steps, and kills during and after the second packing. One is in the table above, and two ended with status 70. Two got the month twice, since they add it to an archive or number it by counting. |
 | Equal rows, after the trial was built | Kills at six points, `noatime`, ten outputs on two ranks, ignored errors, and a rehearsal. No masked byte reached an output. Three habits still lost a row: `equal-rows-escape-their-trial`. |
+| No set is saved with a later line that matches no mark | A mistaken mark, with the line from 0 to 1.5 s after the set, and a crash: five runs had each line once. A header that came after the first set came once too. |
 | A bucket's refusals cost only time | `SlowDown` for 60 to 100 s on parts, on an upload's end and on every request, and with a deadline or three signals. |
 | A store needs no hard links | Legs, a rollback, an archive, an export, `recover`, `--watch` and `--output`, on the imitation of DAOS with each of three errors from `link`. |
 
