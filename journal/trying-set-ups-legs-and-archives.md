@@ -52,3 +52,17 @@ The new scripts of these features ran 51 times on two cores, four at a time, and
 | 1 | Episodes that run side by side shared Open MPI's session directory. Of two `mpirun`s that make it at once, one fails. This needs no stall. | A directory for each episode |
 
 With both cures, 18 of 18 runs passed with stalls.
+
+## After the fixes
+
+The checks were repeated on the code of "docs: give the campaign's losses and the times of a recovery".
+
+| Check | Result |
+|---|---|
+| Set-ups, with another seed | 35 faults and 29 launches; 49 recalled and 2 computed, none mixed or wrong. No wrapped program recalled. |
+| The grid of Fortran units | 96 of 96 |
+| Packed months | The same 25 of 30. The month that is emptied at once is still lost: `month-emptied-unseen`. |
+| Three archive commands at once | 217 runs, of which 44 were killed, with no false alarm. Every pin is there and verifies. |
+| Legs after `KEDGE_REPLACE` and a rebuilt log | Leg 3 is refused. |
+| A job on NFS 4.2, Intel MPI in three ways, and two of the bucket's cases | Right |
+| OpenPBS | One run was ended at 450 s with no verdict, after its first job had finished, and the cause is not known. A second, which was watched, was right. There PBS took over a minute to end the job that had lost a node. |
