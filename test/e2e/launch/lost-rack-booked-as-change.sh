@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" local
 build counter.c
 cluster up --nodes 12 --racks 6 --plain-store -- --restore-wait 3s
-start() { EVERY=5 "$K" run --dir "$T/k" --spares 4 -- sh -c 'sleep 4; until [ ! -e hold ]; do sleep 0.1; done; exec ./model 100000000' >log 2>&1 & run=$!; }
+start() { EVERY=5 AGREE=$T "$K" run --dir "$T/k" --spares 4 -- sh -c 'sleep 4; until [ ! -e hold ]; do sleep 0.1; done; exec ./model 100000000' >log 2>&1 & run=$!; }
 works() { await grep -q "launch $1:" log; await grep -q "starts at" log; await holds status "j['run']['id'].endswith('-$1') and j['run']['last_id'] and j['run']['connected']"; }
 booked() { ask status "sum(l['ms'] for l in j['runtime']['losses'] if l['account'] in '$*')"; }
 start; works 1; op halt || no_setup "no halt"; wait $run

@@ -12,7 +12,7 @@ exec "$K" local shell --dir "$T/hosts" "\$@"
 END
 run_flags=(--store "$S" --shell "bash $T/shell" --ranks 2)
 build counter.c job/model
-export EVERY=10
+export EVERY=10 AGREE=$T
 has_ended() { [ "$(jobs -rp | wc -l)" -lt 2 ]; }
 
 "$K" run "${run_flags[@]}" --hosts a,b -- ./model 1000000 >old.log 2>&1 &

@@ -9,7 +9,7 @@
 unset KEDGE_SOCKET
 run_flags=(--store "$S" --shell "$K local shell --dir $T/hosts" --ranks 2)
 build counter.c job/model
-export EVERY=10
+export EVERY=10 AGREE=$T
 below() { local child; for child in $(pgrep -P "$1"); do echo "$child"; below "$child"; done; }
 
 "$K" run "${run_flags[@]}" --hosts a,b -- ./model 1000000 >old.log 2>&1 & old=$!
