@@ -32,6 +32,8 @@
 #define SECOND INT64_C(1000000000)
 #define MILLISECOND INT64_C(1000000)
 #define NEVER INT64_MAX
+/* A plain call stops waiting for its agent one part in this before max_stall, since it has yet to wake and to give the attempt up. */
+#define STALL_RESERVE 10
 
 enum mode { AUTO, COPY, DEFERRED, COW };
 enum { REASON_BYTES = 240 };

@@ -64,7 +64,7 @@ int kdg_map_pages(kedge_t *k, struct attempt *a) {
   const struct view *v = &k->copier->draft.view;
   const struct span *span = v->spans;
   bool excused = a->flags & GROWN && (a->by_value || a->overdue), all = excused || a->flags & KEDGE_REQUIRED;
-  int64_t start = kdg_now(), deadline = all ? NEVER : a->deadline;
+  int64_t start = kdg_now(), deadline = all || a->deadline == NEVER ? NEVER : a->deadline + k->max_stall / STALL_RESERVE;
   bool mapped = true;
   for (const struct item *r = a->regions->at; mapped && r < a->regions->at + a->regions->count; r++) {
     struct range parts[2] = {{0, r->bytes}, {0, 0}};
@@ -102,7 +102,7 @@ void kdg_open_snapshot(kedge_t *k, const struct attempt *a) {
   struct snapshot *s = &k->copier->snapshot;
   *s = k->copier->draft;
   s->seq = a->seq, s->mode = k->copier->mode;
-  s->patience = a->flags & KEDGE_REQUIRED || a->deadline == NEVER ? NEVER : a->deadline - kdg_now();
+  s->patience = a->flags & KEDGE_REQUIRED || a->deadline == NEVER ? NEVER : a->deadline + k->max_stall / STALL_RESERVE - kdg_now();
   k->copier->draft.view.table = NULL;
   if (s->mode == COPY) kdg_writable(k, 0, s->view.table->bytes);
   copy_the_rest(k, a);
