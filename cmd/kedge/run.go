@@ -82,6 +82,8 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.StringVar(&o.LocalDir, "dir", "", "run on the local cluster in this directory")
 	f.IntVar(&o.Spares, "spares", 0, "nodes to keep free, to replace dead ones")
 	f.IntVar(&o.Ranks, "ranks", 0, "number of ranks (default: from the launcher's -n, Slurm or the checkpoints, or one a node)")
+	// This saves a wait in the queue when the spares run out. It is off since only the user knows which sizes the model can divide its grid on.
+	// Turn it on if the model resumes on another number of ranks. See journal/fewer-nodes.md.
 	f.IntSliceVar(&o.Sizes, "sizes", nil, "the numbers of ranks that COMMAND can run on, such as 1024,960,896; with no spare left, it goes on with the largest that fits")
 	f.BoolVar(&o.Launcher, "launcher", false, "COMMAND starts the ranks itself, as a script around mpirun does")
 	addEnsembleFlags(f, &o.Ensemble)
@@ -105,8 +107,12 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.BoolVar(&o.Requeue, "requeue", false, "requeue the Slurm job when it runs out of time or nodes")
 	f.BoolVar(&o.Chain, "chain", false, "submit a Slurm job that takes over from this one, and --requeue if that does not start in time")
 	f.DurationVar(&o.ChainAhead, "chain-ahead", 0, "how long before this job's stop another may take over (default: a tenth of the allocation)")
+	// Jobs that queue together age together, which shortens the wait between allocations. It is off since sites limit how many a user
+	// may queue. Turn it on if the wait is longer than an allocation. See journal/several-successors.md.
 	f.IntVar(&o.Successors, "successors", 0, "with --chain: keep this many such jobs in the queue all the time (default: one, from --chain-ahead on)")
 	f.BoolVar(&o.TakeOver, "take-over", false, "if the job runs on other nodes, have them hand it over, from node to node")
+	// This saves about 1.3% of the node-hours on 2,048 nodes, by the plan. It is off since the site must start a small job beside the large
+	// one, within minutes. Turn it on where it does. See journal/small-job-of-keepers.md.
 	f.IntVar(&o.KeeperJob.Nodes, "keeper-job", 0, "with --chain: submit a job of this many nodes, which drains the last checkpoint in this one's place")
 	f.DurationVar(&o.KeeperJob.Ahead, "keeper-ahead", 0, "how long before this job would have to drain the --keeper-job is submitted (default: 5m at most)")
 	// This saves the node-hours of keepers that stand by, which are 0.4 to 1.3% of all. It is off since the job then gets 1.5 drains less out of
