@@ -3,7 +3,7 @@
 # $(BUILD)/{lib,include,share} is laid out as it will be installed. Each build.mk
 # adds its files there to PARTS, and its own checks to LINTS.
 
-VERSION := 0.6.0
+VERSION := 0.7.0
 ABI     := 0
 
 PREFIX ?= /usr/local

@@ -23,7 +23,7 @@ import (
 )
 
 // release is the Makefile's VERSION.
-const release = "0.6.0"
+const release = "0.7.0"
 
 // Each command's file adds its command to root.
 var root = &cobra.Command{

@@ -66,7 +66,7 @@ func runJob(t *testing.T, cluster *local.Cluster, program string, args ...string
 func TestClustersOfEveryFormatResume(t *testing.T) {
 	fixtures, err := filepath.Glob("testdata/clusters/v*")
 	require.NoError(t, err)
-	require.Len(t, fixtures, 6)
+	require.Len(t, fixtures, 7)
 	program := testenv.Compile(t, "cc", "testdata/clusters/job.c")
 	for _, fixture := range fixtures {
 		t.Run(filepath.Base(fixture), func(t *testing.T) {

@@ -1,6 +1,6 @@
 // Every release must open the stores in testdata, which earlier ones wrote. Never
 // change them. When a format changes, add one with `go test ./test/format -write v3`,
-// and one to testdata/clusters with its write.sh.
+// and one each to testdata/clusters and testdata/campaigns, with their write.sh.
 package format_test
 
 import (
@@ -138,6 +138,7 @@ func TestStoresOfEveryReleaseOpen(t *testing.T) {
 	require.NotEmpty(t, stores)
 	for _, fixture := range stores {
 		t.Run(filepath.Base(fixture), func(t *testing.T) {
+			t.Parallel()
 			stored, err := reader.Open(t.Context(), fixture, 0)
 			require.NoError(t, err)
 			defer stored.Close()
