@@ -9,8 +9,10 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/run/legs"
 	"halyard.example/kedge/internal/store"
@@ -20,6 +22,7 @@ import (
 type leg struct {
 	legs.Request
 	place legs.Place
+	seen  uint64 // the newest checkpoint in the last status
 }
 
 // checkLeg drops the leg of an errand, and that of a rehearsal, whose store lacks the earlier ones.
@@ -89,6 +92,36 @@ func (l *leg) allows(rollback *pb.Command) error {
 	return nil
 }
 
+// heed ends a leg whose job has been taken back to before its start, by whatever means. It asks the store before each relaunch,
+// and when the newest checkpoint looks too early. A store that does not answer holds nothing up, since record asks again.
+func (l *leg) heed(ctx context.Context, storeURL string, status *pb.Status, relaunches bool) error {
+	if l.place.Last == nil || status == nil {
+		return nil
+	}
+	newest := facts.Newest(status)
+	wentBack := newest.GetId() != l.seen && (newest == nil || newest.Step < l.place.Last.Step)
+	if l.seen = newest.GetId(); !wentBack && !relaunches {
+		return nil
+	}
+	if err := withStore(ctx, storeURL, timing.StoreRead, l.readmit); errors.Is(err, errTakenBack) {
+		return err
+	}
+	return nil
+}
+
+var errTakenBack = errors.New("the job was taken back")
+
+func (l *leg) readmit(ctx context.Context, st store.Store) error {
+	if err := setup.Check(ctx, st); err != nil { // a store that is away lists no legs
+		return err
+	}
+	_, err := legs.Admit(ctx, st, l.Request)
+	if errcode.CodeOf(err) == errcode.Invalid {
+		return fmt.Errorf("%w: %w", errTakenBack, err)
+	}
+	return err
+}
+
 // end records a leg whose job has finished and is durable. Otherwise it takes that result back.
 func (l *leg) end(ctx context.Context, r *runner, result *Result) {
 	if !l.IsSet() || result.Outcome != Finished {
@@ -97,7 +130,9 @@ func (l *leg) end(ctx context.Context, r *runner, result *Result) {
 	if !l.place.Advances(result.Durable) {
 		result.Outcome = GaveUp
 		result.Reason = fmt.Sprintf("the job exited with status 0, but leg %v has saved no step of its own. Give the model this leg's end, and have it take a checkpoint there", l.Span)
-	} else if err := l.record(ctx, r, result.Durable); err != nil {
+	} else if err := l.record(ctx, r, result.Durable); errors.Is(err, errTakenBack) {
+		result.Outcome, result.Reason = GaveUp, err.Error()
+	} else if err != nil {
 		result.Outcome, result.Reason = Stopped, fmt.Sprintf("the job finished, but the store could not record the end of leg %v: %v", l.Span, err)
 	} else {
 		result.Reason = fmt.Sprintf("the job finished leg %v", l.Span)
@@ -107,7 +142,12 @@ func (l *leg) end(ctx context.Context, r *runner, result *Result) {
 // record waits out an outage, as the last drain does.
 func (l *leg) record(ctx context.Context, r *runner, last *pb.CheckpointInfo) error {
 	for began, signals := time.Now(), len(r.signalsSoFar()); ; {
-		err := withStore(ctx, r.Store, timing.StoreWork, func(ctx context.Context, st store.Store) error { return legs.Record(ctx, st, l.Span, last) })
+		err := withStore(ctx, r.Store, timing.StoreWork, func(ctx context.Context, st store.Store) error {
+			if err := l.readmit(ctx, st); err != nil {
+				return err
+			}
+			return legs.Record(ctx, st, l.Span, last)
+		})
 		late := !r.Deadline.IsZero() && time.Now().After(r.Deadline)
 		if !isOutage(err) || late || time.Since(began) > r.NodeWait || len(r.signalsSoFar()) > signals {
 			return err

@@ -1,0 +1,11 @@
+# A leg went on after a rollback into an earlier leg
+
+Script: `test/e2e/workflow/rollback-under-a-leg.sh`. A model that recorded workflows found it. It was never released.
+
+**How it showed.** While leg 3 ran, the operator rolled the job back to the end of leg 1. Leg 3's command was launched again, computed leg 2's steps with its own input, and exited with 0.
+
+**Cause.** A leg was admitted once, before the first launch. Only `--fall-back`'s own rollback was checked after that.
+
+**Fix.** The same question is put to the store again before each relaunch, when the newest checkpoint goes back to before the leg's start, and before the leg is recorded. To ask only at the end would have left the wrong steps as the job's newest checkpoint.
+
+**Cost.** A leg's relaunch reads the store, and waits up to 10 s if that hangs.
