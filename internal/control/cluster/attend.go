@@ -38,10 +38,10 @@ func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 		return
 	}
 	id, a := l.serial.Add(1), &attendant{hello: first.Hello, stop: stop, outbox: outbox{link: link}}
-	hail := &hail{hailer: &l.hailer, host: linkedHost{link, a.hello.ControlAddress}, domain: a.hello.Domain}
+	hail := &hail{hailer: &l.hailer, host: linkedHost{link, a.hello.ControlAddress}, domain: a.hello.Domain, falter: func() { l.falter(a, time.Now()) }}
 	a.pulse = pulse{pace: l.pace, stop: stop, overdue: func(by time.Duration) {
 		if l.noteOverdue(by); by > 0 {
-			hail.begin(ctx, l.pace().Hail, stop)
+			hail.begin(ctx, l.pace(), stop)
 		}
 	}}
 	a.heardAt.Store(&received)
@@ -80,10 +80,19 @@ func (l *leader) listen(ctx context.Context, id uint64, a *attendant) {
 		if err := a.link.Receive(up); err == nil {
 			l.hear(id, a, up)
 			l.listen(ctx, id, a)
-		} else if a.hungUp.Store(true); died(ctx, a.hello.ControlAddress) {
-			a.stop(errAgentEnded) // a node that lives has only lost patience, and has until the pulse stops to connect again
+			return
+		}
+		a.hungUp.Store(true)
+		if at, open := time.Now(), ctx.Err() == nil; died(ctx, a.hello.ControlAddress) {
+			a.stop(errAgentEnded)
+		} else if open {
+			l.falter(a, at) // a node that lives has only lost patience, and has until the pulse stops to connect again
 		}
 	})
+}
+
+func (l *leader) falter(a *attendant, at time.Time) {
+	l.queue(func(time.Time) { l.coordinator.Falter(a.hello.Name, at) }, false)
 }
 
 func (l *leader) hear(id uint64, a *attendant, up *pb.Up) {

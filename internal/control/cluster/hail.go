@@ -43,12 +43,13 @@ type hail struct {
 	*hailer
 	host
 	domain string
+	falter func() // it is quiet for longer than late words foretell
 	active atomic.Bool
 	own    leeway
 }
 
-// begin hails the host if it is quiet, unless that is under way. It calls stop if the host stays so for least, or for as long as late hosts foretell.
-func (h *hail) begin(ctx context.Context, least time.Duration, stop func(error)) {
+// begin hails the host if it is quiet, unless that is under way. It calls stop if the host stays so for the pace's time, or for as long as late hosts foretell.
+func (h *hail) begin(ctx context.Context, pace timing.Pace, stop func(error)) {
 	if !h.quiet(timing.Glance) || h.active.Swap(true) {
 		return
 	}
@@ -58,7 +59,9 @@ func (h *hail) begin(ctx context.Context, least time.Duration, stop func(error))
 		if h.underWay.Add(1) > mostHails {
 			return
 		}
-		if late, heard := h.await(ctx, max(least, h.leeway.get(), h.own.get())); !heard {
+		// This comes well before either the hail or the pulse could end the session.
+		usual := max(leastLate, min(h.leeway.get(), pace.Leeway)/3)
+		if late, heard := h.await(ctx, usual, max(pace.Hail, h.leeway.get(), h.own.get())); !heard {
 			stop(errSilent)
 		} else if late >= leastLate && ctx.Err() == nil {
 			h.own.raise(leewayFactor * late)
@@ -68,7 +71,7 @@ func (h *hail) begin(ctx context.Context, least time.Duration, stop func(error))
 }
 
 // await spreads the calls over the wait, and leaves each open to its end. It counts its own turns, not the clock, as the pulse does.
-func (h *hail) await(ctx context.Context, wait time.Duration) (late time.Duration, heard bool) {
+func (h *hail) await(ctx context.Context, usual, wait time.Duration) (late time.Duration, heard bool) {
 	ctx, answered := context.WithCancel(ctx)
 	defer answered()
 	for range hailCalls {
@@ -80,7 +83,10 @@ func (h *hail) await(ctx context.Context, wait time.Duration) (late time.Duratio
 		if !rpc.Sleep(ctx, wait/hailCalls) || !h.quiet(timing.Glance+late) {
 			return late, true
 		}
-		late += wait / hailCalls
+		before := late
+		if late += wait / hailCalls; before < usual && late >= usual {
+			h.falter()
+		}
 	}
 	return late, ctx.Err() != nil
 }

@@ -36,7 +36,7 @@ func (h *fakeHost) call(ctx context.Context) bool {
 // endsAfter returns when a hail gives its host up, or 0 if it does not. It runs in a bubble.
 func endsAfter(h *hail) (after time.Duration) {
 	began, ended := time.Now(), make(chan time.Duration, 1)
-	h.begin(context.Background(), testPace.Hail, func(error) { ended <- time.Since(began) })
+	h.begin(context.Background(), testPace, func(error) { ended <- time.Since(began) })
 	select {
 	case after = <-ended:
 	case <-time.After(20 * time.Second):
@@ -49,13 +49,28 @@ func TestAHailBearsWhatSlowHostsForetell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dead := false
 		host := &fakeHost{loses: func() bool { return dead }}
-		h := &hail{hailer: &hailer{}, host: host, domain: "a"}
+		h := &hail{falter: func() {}, hailer: &hailer{}, host: host, domain: "a"}
 		for _, host.delay = range []time.Duration{0, 300 * time.Millisecond, 1200 * time.Millisecond, 5 * time.Second} {
 			assert.Zero(t, endsAfter(h), host.delay)
 		}
 		dead = true
 		assert.LessOrEqual(t, endsAfter(h), mostLeeway)
-		assert.InDelta(t, time.Second, endsAfter(&hail{hailer: h.hailer, host: host, domain: "b"}), float64(time.Millisecond), "one slow host slows no other verdict")
+		assert.InDelta(t, time.Second, endsAfter(&hail{falter: func() {}, hailer: h.hailer, host: host, domain: "b"}), float64(time.Millisecond), "one slow host slows no other verdict")
+	})
+}
+
+func TestAHostFaltersIfItIsLaterThanUsualThoughItsSessionGoesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := &hailer{}
+		falters := func(delay time.Duration) (count int) {
+			host := &fakeHost{delay: delay, loses: func() bool { return false }}
+			require.Zero(t, endsAfter(&hail{falter: func() { count++ }, hailer: shared, host: host}))
+			return count
+		}
+		assert.Zero(t, falters(50*time.Millisecond))
+		assert.Equal(t, 1, falters(950*time.Millisecond))
+		shared.leeway.raise(6 * time.Second)
+		assert.Equal(t, 1, falters(500*time.Millisecond), "its pulse has no such leeway")
 	})
 }
 
@@ -70,7 +85,7 @@ func TestAHailOutlastsTheLossOfAThirdOfAllPackets(t *testing.T) {
 			return there == 0 || back == 0
 		}}
 		for range 20_000 {
-			require.Zero(t, endsAfter(&hail{hailer: &hailer{}, host: host}))
+			require.Zero(t, endsAfter(&hail{falter: func() {}, hailer: &hailer{}, host: host}))
 		}
 	})
 }
@@ -115,13 +130,13 @@ func TestOnlyAHostThatAnswersNothingIsGivenUp(t *testing.T) {
 	require.NoError(t, err)
 	defer link.Close()
 	<-served
-	h := &hail{hailer: &hailer{}, host: linkedHost{link, tcp.Addr().String()}}
+	h := &hail{falter: func() {}, hailer: &hailer{}, host: linkedHost{link, tcp.Addr().String()}}
 	heartbeat := func(quiet bool) {
 		require.NoError(t, link.Send(&pb.Down{}))
 		require.Eventually(t, func() bool { return h.quiet(300*time.Millisecond) == quiet }, time.Minute, 10*time.Millisecond)
 	}
 	heard := func(wait time.Duration) bool {
-		_, heard := h.await(t.Context(), wait)
+		_, heard := h.await(t.Context(), leastLate, wait)
 		return heard
 	}
 	heartbeat(false)

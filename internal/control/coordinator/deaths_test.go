@@ -63,6 +63,57 @@ func TestNodesOfSeveralRacksThatGoDownTogetherMayReturn(t *testing.T) {
 	requireVerdictsAfter(s, 4*time.Second, verdicts{"c1": lost})
 }
 
+// falter takes no step, as the leader is waiting for a commit.
+func falter(s *story, nodes ...string) {
+	for _, name := range nodes {
+		s.c.Falter(name, s.now)
+	}
+	s.now = s.now.Add(1100 * time.Millisecond)
+}
+
+func TestTheOnlySessionThatALeadersBlipEndsIsWaitedFor(t *testing.T) {
+	s := inRacks(t)
+	falter(s, "a2", "b1", "c1")
+	part(s, false, 2)
+	requireVerdictsAfter(s, 7*time.Second, verdicts{"b1": awaited})
+	requireVerdictsAfter(s, time.Second, verdicts{"b1": lost})
+}
+
+func TestNodesThatAreBackByTheNextStepShowABlipToo(t *testing.T) {
+	s := inRacks(t)
+	part(s, false, 1, 2, 4)
+	reconnect(s, 1, 2)
+	requireVerdictsAfter(s, 3*time.Second, verdicts{"c1": awaited})
+}
+
+func TestMostVotersShowABlipInTwoRacks(t *testing.T) {
+	for voter, want := range map[string]pb.NodeStatus_Verdict{"c1": awaited, "c2": lost} {
+		s := inRacks(t)
+		s.c.SetVoters([]*pb.Voter{{Name: "a1"}, {Name: "b1"}, {Name: voter}})
+		falter(s, "b1", "b2", "c1")
+		part(s, false, 3)
+		requireVerdictsAfter(s, time.Second, verdicts{"b2": want})
+	}
+}
+
+func TestNodesThatFalterApartShowNoBlip(t *testing.T) {
+	s := inRacks(t)
+	falter(s, "a2")
+	falter(s, "c1")
+	falter(s, "b1")
+	part(s, false, 2)
+	requireVerdictsAfter(s, 300*time.Millisecond, verdicts{"b1": lost})
+}
+
+func TestALeaderThatSucceedsItselfWaitsForStragglers(t *testing.T) {
+	s := inRacks(t)
+	s.hello.Name, s.ups[0].Hello.ControlAddress, s.ups[0].Failed = "a1", "a1:1", "a1:1"
+	s.c = New(s.config, s.c.cat, s.now)
+	reconnect(s, 0, 1, 2, 3, 4)
+	requireVerdictsAfter(s, 8*time.Second, verdicts{"c2": awaited})
+	requireVerdictsAfter(s, time.Second, verdicts{"c2": lost})
+}
+
 func TestAgentsOfSeveralRacksThatHaveEndedAreNotWaitedFor(t *testing.T) {
 	s := inRacks(t)
 	part(s, true, 1, 2, 4)

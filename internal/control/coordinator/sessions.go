@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
-	"halyard.example/kedge/internal/control/coordinator/triage"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -15,12 +14,12 @@ func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
 		return
 	}
 	n, restarted := c.fleet.Greet(first.Hello)
-	c.Disconnect(n.Session(), now)
+	c.Part(n.Session(), restarted, now)
 	if restarted {
 		c.copies.NoteRestarted(n)
 	}
 	c.fleet.Connect(n, session, first, now)
-	c.triage.NoteGreeting(first)
+	c.triage.NoteGreeting(first, now)
 	c.sender.StartAfresh(n)
 	c.recaller.NoteSession()
 	c.takeReport(n, first, now)
@@ -50,6 +49,13 @@ func (c *Coordinator) takeReport(n *fleet.Node, up *pb.Up, now time.Time) {
 	}
 }
 
+// Falter takes in that a node's host gave no answer at that time, or that its living agent hung up. Its session may yet go on.
+func (c *Coordinator) Falter(name string, at time.Time) {
+	if n := c.fleet.Named(name); n != nil {
+		c.triage.NoteFalter(n, at)
+	}
+}
+
 // Disconnect ends a session for no known reason.
 func (c *Coordinator) Disconnect(session uint64, now time.Time) {
 	c.Part(session, false, now)
@@ -62,7 +68,7 @@ func (c *Coordinator) Part(session uint64, ended bool, now time.Time) {
 		c.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
 		c.copies.Caches.Take(n, nil)
 		c.fleet.Disconnect(n, now)
-		triage.NoteParting(n, ended)
+		c.triage.NoteParting(n, ended)
 		c.tasks.Orphan(n)
 		c.recaller.NoteSession()
 	}

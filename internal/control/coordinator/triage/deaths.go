@@ -1,8 +1,6 @@
 package triage
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
@@ -18,8 +16,8 @@ const (
 	// regroupWait lets the agents find a new leader, which at first has met none. stragglerWait is what the rest get, once most have.
 	regroupWait   = 3 * time.Second
 	stragglerWait = 3 * timing.Glance
-	// scatterWait lets them return to a leader that was cut off, or elect another.
-	scatterWait = 3 * regroupWait
+	// blipWait lets them return to a leader that was cut off, or elect another.
+	blipWait = 3 * regroupWait
 	// sickWait is for a node on a network that is known to be bad, and soundedWait for one that is known to be alive there.
 	sickWait    = 30 * time.Second
 	soundedWait = 10 * time.Minute
@@ -28,18 +26,27 @@ const (
 // inquest is what bears on all absences at once.
 type inquest struct {
 	regroupedBy  time.Time
-	scatteredAt  time.Time         // when nodes of several domains had last just gone down
+	regrouped    bool              // that time has passed
 	formerLeader string            // its address
 	seats        map[string]string // the first voters' names, by address
+	blips
 }
 
 // NoteParting takes in whether the agent has ended, with whose session n has just gone down.
-func NoteParting(n *fleet.Node, ended bool) { chartOf(n).ended = ended }
+func (tr *Triage) NoteParting(n *fleet.Node, ended bool) {
+	if chartOf(n).ended = ended; !ended {
+		tr.NoteFalter(n, n.Changed())
+	}
+}
 
 // NoteGreeting takes in the address of the leader that a node has lost, if this is a new one.
-func (tr *Triage) NoteGreeting(first *pb.Up) {
-	if first.Hello.Name == tr.term.Config().Hello.Name && tr.formerLeader == "" {
-		tr.formerLeader = first.Failed
+func (tr *Triage) NoteGreeting(first *pb.Up, now time.Time) {
+	if first.Hello.Name != tr.term.Config().Hello.Name || tr.formerLeader != "" {
+		return
+	}
+	// One that succeeds itself has been away, and the nodes are looking for any other leader first.
+	if tr.formerLeader = first.Failed; first.Failed != "" && first.Failed == first.Hello.ControlAddress {
+		tr.awayAt = now
 	}
 }
 
@@ -59,25 +66,15 @@ func (tr *Triage) followAbsences() {
 	if soon := now.Add(stragglerWait); !tr.mostHeard.IsZero() && soon.Before(tr.regroupedBy) {
 		tr.regroupedBy = soon
 	}
-	if !tr.Regrouping() && tr.fleet.AnyAbsent() && tr.justScattered() {
-		tr.scatteredAt = now
+	if tr.regrouped || tr.Regrouping() {
+		return
 	}
-}
-
-// justScattered reports whether nodes of several domains went down together a moment ago. It is then more likely the leader that was away.
-func (tr *Triage) justScattered() bool {
-	const several, together = 3, time.Second
-	latest := map[string]time.Duration{} // by domain
-	for _, n := range tr.fleet.All() {
-		if n.Live() || !tr.fleet.Ours(n) || chartOf(n).ended {
-			continue
-		}
-		if ago, seen := latest[n.Domain()]; tr.DownFor(n) < regroupWait && (!seen || tr.DownFor(n) < ago) {
-			latest[n.Domain()] = tr.DownFor(n)
+	tr.regrouped = true
+	for _, n := range tr.fleet.Absent() {
+		if !chartOf(n).ended && tr.DownFor(n) < regroupWait {
+			tr.NoteFalter(n, now)
 		}
 	}
-	agos := slices.Sorted(maps.Values(latest))
-	return len(agos) >= several && agos[several-1]-agos[0] <= together
 }
 
 // DownFor returns how long n has had no session, under this leader and the last.
@@ -112,8 +109,8 @@ func (tr *Triage) worthWaiting(n *fleet.Node) time.Duration {
 	case c.ended:
 	case sickness.GetDomain():
 		return sickWait
-	case tr.term.Since(tr.scatteredAt) < scatterWait:
-		return scatterWait
+	case tr.term.Since(tr.awayAt) < blipWait:
+		return blipWait
 	}
 	return 0
 }
