@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -57,6 +58,7 @@ type node struct {
 	keeperRoom   int64 // 0 unless it may become one
 	slow, deaf   bool  // its disk takes no copies, or no notices
 	up, frozen   bool
+	died         time.Time // when it was last killed
 	side         int
 	cutFromStore bool
 	memory
@@ -104,6 +106,7 @@ func (w *world) kill(n *node) {
 		return
 	}
 	w.logf("kill %s", n.name)
+	n.died = w.now
 	w.hangUp(n)
 	w.resign(n)
 	if n.look != nil {

@@ -25,6 +25,8 @@ func notePartingOf(l *leader, n *node, now time.Time) {
 // checkVerdicts requires that a living node gets time to connect, and that no job waits for a dead one for good.
 func checkVerdicts(w *world, l *leader) {
 	const toRedial, toRegroup, most = 300 * time.Millisecond, 750 * time.Millisecond, 15 * time.Second
+	// A node may live with no session. Its peers' word of that stands for their patience, and then until the leader's next round.
+	const toLearn = patience*tick + time.Second
 	if l.began.IsZero() {
 		l.began = w.now
 	}
@@ -38,7 +40,7 @@ func checkVerdicts(w *world, l *leader) {
 		case !absent:
 		case verdict == pb.NodeStatus_LOST && n.up && !hadTime:
 			w.violate("%s lives, and is called lost after %v by a leader of %v", n.name, missed, led)
-		case verdict != pb.NodeStatus_LOST && !n.up && missed > most && l.c.Standing(n.name).Sick == nil:
+		case verdict != pb.NodeStatus_LOST && !n.up && missed > most && w.now.Sub(n.died) > toLearn && l.c.Standing(n.name).Sick == nil:
 			w.violate("%s is dead, and still %v after %v", n.name, verdict, missed)
 		}
 	}
