@@ -11,7 +11,6 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - A drain or a cold restore misses 90% of the store's rate if it is short and its one server has a low knee, or if stripes with a knee hide behind one address: [gateways](gateways.md).
 - One recovery in five campaigns of this build took 37 s, where the worst of 0.6.0's three was 7.2 s. One after a cut rack in the scenario `watch-prunes` took 26 s, against about 6 in the others. Neither was traced, and neither has come again since [a silent host gets no leeway](judging-a-death-once.md).
 - In one diskless campaign with a small job of keepers, on a starved machine, a `kedge run` ended with status 2 near a change of allocation, and so needed a person. The log was not kept.
-- Seed 157 of `TestPromisesHoldBesideASickRack` fails, alone of the first 300, and the CI runs 10. Its node was started again, and killed 50 ms before the check called it dead and still awaited. The check counts from the end of its session, and should count from its death.
 - Among 2,048 agents, a node that froze after late heartbeats cost a second launch, in both of two runs. The log was not kept.
 - A failure [costs more than in 0.6.0](what-the-rules-for-outputs-cost.md) for each GiB in a file of `--output`.
 - A SIGTERM to `kedge run` alone ends a chain and sends no event. Two bad nodes that get the same ranks in alternate allocations clear each other, which costs two relaunches in each: [the trials of the launcher](breaking-the-launcher.md).
@@ -20,7 +19,6 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - On Slurm 25.05, the plain `srun` of `TestSrunWithNodesInAScript` landed on the dead node, and the test failed.
 - After the change to one beat, a recorder saw six pauses of 0.36 to 0.48 s on a machine with a load of up to 137, and none before it. That is within promise 6, but has not been repeated on a quiet machine.
 - In `lent-cores`, a call whose agent was frozen held its rank for 0.553 s, not counting its wait for a core. It had waited for the whole of `max_stall`, so it now stops a tenth earlier, as a loan does. Where the other 53 ms went is not known. With eight copies of that scenario at once, each pinning itself without regard to the others, 8 of 16 runs broke promise 6 before that change, by up to 0.2 s.
-- The launcher evicted a healthy node when every restore failed because no checkpoint was left.
 - By a reading, a store whose first writes outlast `--attempt-deadline` gets no checkpoint.
 - If ranks that do not share one advice stop at different steps, a hand-over waits for them and says nothing of the cause. The tests' `counter.c` did so in 1 of 40 runs of `lobby-agent-not-restarted.sh`, and in none of 60 once its ranks agreed.
 - A restore copies and sums all of an output's saved rows, at about 4 s a GiB, where a copy needs 0.5.

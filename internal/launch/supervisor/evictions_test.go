@@ -296,6 +296,17 @@ func TestASlowNodeCostsOneRelaunch(t *testing.T) {
 	})
 }
 
+func TestAJobWithNoCheckpointLeftEvictsNoNode(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, _ time.Duration) {
+		for _, c := range w.run(illness{}, time.Hour).state.Checkpoints {
+			c.State = pb.StateLost
+		}
+		w.run(illness{crashes: inSlot(slot, 0)}, day)
+		require.Equal(t, GaveUp, w.result.Outcome)
+		require.Empty(t, w.named("evict"))
+	})
+}
+
 func TestUnevenWorkEvictsNoNode(t *testing.T) {
 	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
 		season := func(w *ward, s int) bool { return s == slot && (w.age()+from)/(2*time.Hour)%2 == 0 }

@@ -17,7 +17,10 @@ const together = 25 * time.Millisecond
 // crash says where the last launch began to fail. The launcher knows best, since it has ended the other ranks itself.
 func (e evidence) crash(exit Exit) blame.Failure {
 	f := blame.Failure{Fault: pb.Blame_CRASH}
-	if named := e.layout.nodesOf(exit.Origin, e.last); len(named) > 0 {
+	hasSaved := slices.ContainsFunc(e.last.GetCheckpoints(), func(c *pb.CheckpointInfo) bool { return !c.PassedOver })
+	if hasSaved && facts.Choice(e.last) == nil && !e.last.Regrouping {
+		f.General = true // every restore fails, and some rank has to be the first to hear that
+	} else if named := e.layout.nodesOf(exit.Origin, e.last); len(named) > 0 {
 		f.Suspects = named
 	} else if !e.layout.watched {
 		f.Suspects = e.firstBereaved()
