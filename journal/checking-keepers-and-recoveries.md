@@ -108,7 +108,7 @@ One change to a test was refused. It raised the time for which a dead node may b
 ## Leads that were not followed
 
 - A node that is sick for coming and going keeps that cause if it then turns slow, so its row still counts as able to take copies until the saves show otherwise.
-- A drain's patience doubles only once a stream has shown progress. By reading, a store whose every first write outlasts `--attempt-deadline` would still get no checkpoint.
+- A drain's patience doubles only once a stream has shown progress. By reading, a store whose every first write outlasts `--attempt-deadline` would still get no checkpoint. That was [later repeated, and fixed](bugs/slow-first-write-never-drains.md).
 - When every restore failed because no checkpoint was left, the launcher blamed and evicted a node.
 
 ## Not tried

@@ -3175,6 +3175,7 @@ type TaskReport struct {
 	Unreadable    bool                   `protobuf:"varint,8,opt,name=unreadable,proto3" json:"unreadable,omitempty"`                      // with error: a CHECK_STORE could read the store, but not this file
 	SlowdownUs    int64                  `protobuf:"varint,400,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"`  // DRAIN, with done: about how long it has held up the node's ranks
 	Setback       string                 `protobuf:"bytes,410,opt,name=setback,proto3" json:"setback,omitempty"`                           // DRAIN: why the store has lately refused a piece, which the node sends again
+	Opened        bool                   `protobuf:"varint,411,opt,name=opened,proto3" json:"opened,omitempty"`                            // DRAIN: the store has answered, and lets the node write the file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3277,6 +3278,13 @@ func (x *TaskReport) GetSetback() string {
 		return x.Setback
 	}
 	return ""
+}
+
+func (x *TaskReport) GetOpened() bool {
+	if x != nil {
+		return x.Opened
+	}
+	return false
 }
 
 var File_node_proto protoreflect.FileDescriptor
@@ -3609,7 +3617,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05FETCH\x10\x02\x12\t\n" +
 	"\x05CHECK\x10\x03\x12\x0f\n" +
 	"\vCHECK_STORE\x10\x04\x12\t\n" +
-	"\x05STAGE\x10\x05\"\x98\x02\n" +
+	"\x05STAGE\x10\x05\"\xb1\x02\n" +
 	"\n" +
 	"TaskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -3625,7 +3633,8 @@ const file_node_proto_rawDesc = "" +
 	"unreadable\x12 \n" +
 	"\vslowdown_us\x18\x90\x03 \x01(\x03R\n" +
 	"slowdownUs\x12\x19\n" +
-	"\asetback\x18\x9a\x03 \x01(\tR\asetback*W\n" +
+	"\asetback\x18\x9a\x03 \x01(\tR\asetback\x12\x17\n" +
+	"\x06opened\x18\x9b\x03 \x01(\bR\x06opened*W\n" +
 	"\aSeating\x12\f\n" +
 	"\bNO_RANKS\x10\x00\x12\x0e\n" +
 	"\n" +

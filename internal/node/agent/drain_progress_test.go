@@ -82,6 +82,7 @@ func TestADrainsProgressIsWhatTheBucketHasTaken(t *testing.T) {
 			b := saveAndEnd(t, c.state, n)
 			n.Obey(&pb.Orders{Tasks: []*pb.Task{{Id: 1, Kind: pb.Task_DRAIN, Source: &pb.Source{Bundle: b}, StoreKey: "d/bundle", BytesPerS: c.rate}}})
 			n.until(t, "progress", func(r *pb.Report) bool { return r.Tasks[0].BytesDone > c.ratio*taken*7/8 })
+			require.True(t, n.Report().Tasks[0].Opened)
 			most := c.ratio * (taken + 3*slack)
 			if c.rate > 0 { // half of the rest of a part then counts
 				most += c.ratio * taken / 4

@@ -44,6 +44,7 @@ func (t *task) drain(ctx context.Context, key string) error {
 	limit := r.Index.Bytes() + 2*r.Index.EncodedBytes() + tier.Block
 	t.setbacks.Began = func(err error) { t.set.Log.Warn("sending a part to the store again", "error", err) }
 	return t.set.sources.Store.Pour(store.WithSetbacks(store.WithParts(ctx, &t.parts), &t.setbacks), key, limit, func(sink store.Sink) error {
+		t.opened.Store(true)
 		d := &drain{
 			task: t, x: r.Index, file: &outflow{sink: sink, rooms: t.set.held.Pool.Rooms}, todo: r.Index.Refs(), places: map[bundle.Ref]bundle.Place{},
 			pace: sched.Pace{Longest: time.Second, Eager: true}, began: time.Now(), last: time.Now(),

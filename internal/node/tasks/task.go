@@ -29,6 +29,7 @@ type task struct {
 	read     restore.Tally
 	drained  atomic.Int64 // of the bundle's bytes
 	stored   atomic.Int64
+	opened   atomic.Bool  // the file in the store
 	slowed   atomic.Int64 // the ranks, by a drain; a duration
 	setbacks store.Setbacks
 	keeper   bool // the node was one when the task began
@@ -124,7 +125,7 @@ func (t *task) report() *pb.TaskReport {
 	report := &pb.TaskReport{Id: t.order.Id, Done: t.done, StoredBytes: t.stored.Load(), SlowdownUs: time.Duration(t.slowed.Load()).Microseconds()}
 	// A task that verifies two tiers counts both, so that the leader sees it move throughout.
 	if report.BytesDone = t.read.Total(); t.order.Kind == pb.Task_DRAIN {
-		report.BytesDone = t.drained.Load()
+		report.BytesDone, report.Opened = t.drained.Load(), t.opened.Load()
 	}
 	if err := t.setbacks.Current(); err != nil {
 		report.Setback = board.Text(err)

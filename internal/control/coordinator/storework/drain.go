@@ -257,8 +257,8 @@ func (w *Work) giveUp(k, urgent *pb.Checkpoint) bool {
 	if next == nil || next == k || still <= w.term.AttemptDeadline()+w.stoodStill {
 		return false
 	}
-	// The store may need that long to sync any bundle, so the next drain gets twice the time.
-	if slices.ContainsFunc(w.tasks.All(), func(t *tasks.Task) bool { return t.Kind == pb.Task_DRAIN && t.Checkpoint == k && t.Done() > 0 }) {
+	// The store may need that long for one write or one sync, so the next drain gets twice the time.
+	if slices.ContainsFunc(w.tasks.All(), func(t *tasks.Task) bool { return t.Checkpoint == k && t.Writing() }) {
 		w.stoodStill += still
 	}
 	return true

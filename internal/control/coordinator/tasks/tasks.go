@@ -35,6 +35,7 @@ type Task struct {
 	done     int64
 	stored   int64  // what the store has taken for those
 	setback  string // as its node has last reported
+	opened   bool   // its file in the store
 	gateway  uint64
 	requests int
 	orphaned bool
@@ -55,6 +56,9 @@ func (t *Task) Moved() time.Time { return t.moved }
 
 // Done returns how many bytes it has done.
 func (t *Task) Done() int64 { return t.done }
+
+// Writing reports whether it is a drain that the store has let begin. It may show no progress until its first write ends.
+func (t *Task) Writing() bool { return t.Kind == pb.Task_DRAIN && (t.opened || t.done > 0) }
 
 // Ended reports whether it is over.
 func (t *Task) Ended() bool { return t.ended }
@@ -150,7 +154,7 @@ func (ts *Tasks) watchTask(t *Task) {
 		if r.Id != t.id {
 			continue
 		}
-		if t.stored, t.setback = r.StoredBytes, r.Setback; r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
+		if t.stored, t.setback, t.opened = r.StoredBytes, r.Setback, r.Opened; r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
 			t.done, t.moved = r.BytesDone, ts.term.Now()
 			for _, other := range loadOf(t.Node).tasks {
 				if other.mayWaitFor(t) {
@@ -167,13 +171,13 @@ func (ts *Tasks) watchTask(t *Task) {
 	}
 	// The last bytes include a sync, which can take as long as the rest did. A prefetch
 	// shows progress only by whole shards, and nothing waits for it.
-	patience, writing := cmp.Or(ts.term.Config().TaskStall, timing.TaskStall)+t.moved.Sub(t.started), t.Kind == pb.Task_DRAIN && t.done > 0
-	if writing { // a store that buffers the bytes may need longer still, so each try gets twice the time of the last
+	patience := cmp.Or(ts.term.Config().TaskStall, timing.TaskStall) + t.moved.Sub(t.started)
+	if t.Writing() { // a store may need longer still for one write or for the sync, so each try gets twice the time of the last
 		patience += ts.stalled[t.Bundle().Id]
 	}
 	// A node that is sending a part again gives up by itself, and to begin anew would only add to the store's load.
 	if t.Kind != pb.Task_STAGE && !t.ended && t.setback == "" && ts.term.Since(t.moved) > patience {
-		if writing {
+		if t.Writing() {
 			ts.stalled[t.Bundle().Id] += ts.term.Since(t.moved)
 		}
 		ts.End(t, &pb.TaskReport{Done: true, Error: "it made no progress"})
