@@ -33,7 +33,7 @@ since=$(($(calls) - before)) minutes=$(($(minute) - began))
 # On a busy machine, a node may be missed only after the relaunch, which makes a second recovery. An srun may also be killed before it
 # has heard that its step is cancelled, which then has to be done again.
 recoveries=$(($(grep -c ' launch [0-9]*:' job.out) - 1))
-unheard=$((recoveries - $(grep -c 'STEP .* CANCELLED' job.out)))
+unheard=$((recoveries - $(grep -o 'STEP [0-9.]* ON .* CANCELLED' job.out | cut -d' ' -f2 | sort -u | wc -l))) # Slurm may say it twice
 kinds; show_job
 ((since <= 5 * recoveries + 7 * unheard + minutes)) || wrong "$since calls for the recovery"
 right "$at_start calls for the start, and $since for the recovery"
