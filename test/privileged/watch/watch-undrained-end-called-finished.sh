@@ -1,6 +1,6 @@
 #!/bin/bash
 # A watched script with -e runs its model unless a file says that it is done. The model ends at step 30, and the allocation is killed during the last drain.
-# The store has only step 20. The job is requeued on other nodes, where the script finds nothing to do.
+# The store's newest is step 20. The job is requeued on other nodes, where the script finds nothing to do.
 # Wrong: Kedge moves the last set aside and cuts the log back to step 20. It then exits with 0, and says that the job finished.
 # Right (promise 13): it "exits with 0 only if the job's last checkpoint and every pin are durable". With CONTROL=1 the second run is on the same nodes.
 . "$(dirname "$0")/../../lib/lib.sh" members
@@ -24,7 +24,7 @@ within 60 grep -q 'draining checkpoint .* (step 30' ../first || no_setup "$(cat 
 # Three signals end it with no drain, as a time limit does.
 for signal in TERM INT USR1; do kill -$signal $launcher; done
 wait $launcher; cat ../first
-[ "$(steps durable --store-only)" = 20 ] || no_setup "the store has steps $(steps durable --store-only)"
+[[ $(steps durable --store-only) == *20 ]] || no_setup "the store has steps $(steps durable --store-only)"
 
 hosts=a2,b2; control && hosts=a1,b1
 (run $hosts "--restore-wait 2s"); status=$?
