@@ -142,7 +142,7 @@ func (r *recordingRank) live() (err error) {
 	r.model.sign(r.Run)
 	r.threads = findThreads()
 	clock := r.threads.start()
-	r.model.advance(from.Step + 1)
+	unpreempted(func() { r.model.advance(from.Step + 1) })
 	// A step reads and writes every byte, so it takes no less than a copy. A pause has one of each, and one more read.
 	took, starved := clock.stop()
 	r.work = 3 * max(0, took-starved)
@@ -269,7 +269,7 @@ func (r *recordingRank) checkpoint(step int64) error {
 	clock := r.threads.start()
 	over := r.tellOfStall(e, clock)
 	err := r.save(e.Step, flags)
-	r.model.advance(step + 1)
+	unpreempted(func() { r.model.advance(step + 1) })
 	// The record's own writes are no part of the pause.
 	took, starved := clock.stop()
 	over()

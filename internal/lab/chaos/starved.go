@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+	_ "unsafe" // for linkname
 
 	"golang.org/x/sys/unix"
 )
@@ -83,3 +84,17 @@ func starvedOf(took time.Duration, own, helper coreTime, othersRan time.Duration
 	slept := max(0, took-own.ran-own.waited)
 	return own.waited + min(slept, max(0, helper.waited-othersRan-own.ran-own.waited))
 }
+
+// unpreempted runs work, which must not block. If Go preempted the locked thread, that would sleep until another of the
+// runtime's threads had got a core to wake it. Such a wait is in no schedstat that is read here, and would pass for Kedge's.
+func unpreempted(work func()) {
+	procPin()
+	defer procUnpin()
+	work()
+}
+
+//go:linkname procPin runtime.procPin
+func procPin() int
+
+//go:linkname procUnpin runtime.procUnpin
+func procUnpin()
