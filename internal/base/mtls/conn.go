@@ -72,10 +72,9 @@ func (d *direction) nextNonce() []byte {
 }
 
 // Client is the end of raw that dialled.
-func Client(raw net.Conn, config *tls.Config) *Conn { return Continue(tls.Client(raw, config)) }
-
-// Continue is Client for a client's TLS connection that has carried no data.
-func Continue(conn *tls.Conn) *Conn { return &Conn{Conn: conn.NetConn(), tls: conn, client: true} }
+func Client(raw net.Conn, config *tls.Config) *Conn {
+	return &Conn{Conn: raw, tls: tls.Client(raw, config), client: true}
+}
 
 // Server is the end of raw that accepted.
 func Server(raw net.Conn, config *tls.Config) *Conn {

@@ -156,7 +156,7 @@ func TestAStrangerGetsNoRecords(t *testing.T) {
 	}
 }
 
-// net/http interrupts reads in this way.
+// Package transfer reads again after a timeout, for as long as its own bytes move.
 func TestAReadGoesOnAfterItsDeadline(t *testing.T) {
 	client, server := pair(t)
 	encrypted, got := capture(t, client, server, "whole"), make([]byte, 5)
