@@ -4,14 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
 
-// maxHosts keeps a mistyped range from filling memory.
-const maxHosts = 1 << 20
+// These keep a mistyped range from filling memory. No host's name is longer.
+const maxHosts, maxNameBytes = 1 << 20, 255
 
 // CheckCount fails once the lines of one file have named more hosts than one line may.
 func CheckCount(named int) error {
@@ -40,6 +41,10 @@ func Fields(list string) []string { return field.FindAllString(list, -1) }
 // field matches up to a comma, semicolon or space that is outside brackets.
 var field = regexp.MustCompile(`(?:\[[^\]]*\]|[^,;\s\pZ])+`)
 
+var errLongName = fmt.Errorf("it has a name of more than %d bytes", maxNameBytes)
+
+func byLength(a, b string) int { return len(a) - len(b) }
+
 func expandPattern(pattern string, limit int) ([]string, error) {
 	names := []string{""}
 	for pattern != "" {
@@ -54,6 +59,9 @@ func expandPattern(pattern string, limit int) ([]string, error) {
 			if numbers, err = expandRanges(ranges, limit/len(names)); err != nil {
 				return nil, err
 			}
+		}
+		if len(slices.MaxFunc(names, byLength))+len(literal)+len(slices.MaxFunc(numbers, byLength)) > maxNameBytes {
+			return nil, errLongName
 		}
 		longer := make([]string, 0, len(names)*len(numbers))
 		for _, name := range names {
@@ -77,7 +85,9 @@ func expandRanges(ranges string, limit int) (numbers []string, err error) {
 		if badFirst != nil || badLast != nil || last < first {
 			return nil, fmt.Errorf("%q is not a number or a rising range", part)
 		}
-		if int64(last-first) >= int64(limit-len(numbers)) {
+		if len(from) > maxNameBytes {
+			return nil, errLongName
+		} else if int64(last-first) >= int64(limit-len(numbers)) {
 			return nil, fmt.Errorf("the list names more than %d hosts", maxHosts)
 		}
 		for n := first; n <= last; n++ {
