@@ -30,6 +30,14 @@ func HasUnusedSeed(name string) bool {
 	return bool(C.kdg_has_unused_seed(s.add(name)))
 }
 
+// JudgeGivenOutput follows a run's exit with 0. It fails unless the last rows of that file are known to follow the saved ones.
+func JudgeGivenOutput(name string) error {
+	var s cStrings
+	defer s.free()
+	var text [C.KEDGE_ERROR_BYTES]C.char
+	return errorOf(C.kdg_judge_given(s.add(name), &text[0]), &text[0])
+}
+
 // PutOutputInPlace leaves an output at its name, once the given run has ended.
 func PutOutputInPlace(name, run string) error {
 	var s cStrings

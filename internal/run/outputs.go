@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/adapt/outputs"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
@@ -97,6 +99,21 @@ func (r *runner) confirmEpoch(ctx context.Context, epoch uint64) error {
 			return err
 		}
 	}
+}
+
+// relaunchForOutputs returns a reason why a launch can save nothing and the next one can, or "".
+// Any other trouble with the outputs is for putOutputsInPlace to report.
+func relaunchForOutputs(ctx context.Context, r *runner, h supervisor.History, exit *supervisor.Exit) string {
+	why := r.site.outputs.Relaunch(h.Launches, exit != nil)
+	if isDone := exit != nil && exit.Failure == "" && h.UnderWay && !h.Run.GetStop(); why != "" || !isDone {
+		return why
+	}
+	epoch := r.epochOf(r.last)
+	err := r.awaitOutputs(ctx, len(r.signalsSoFar()), func(ctx context.Context) error { return r.site.outputs.JudgeLastRows(ctx, epoch) })
+	if !errors.Is(err, client.ErrUnsafe) {
+		return ""
+	}
+	return strings.Replace(err.Error(), "; run the job again", "", 1)
 }
 
 // putOutputsInPlace fails only for a job that has finished. The next run finds the others' outputs wherever they are.

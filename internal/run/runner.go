@@ -187,7 +187,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			r.failed = supervisor.Failure{Run: s.History().RunID, Cause: o.Exit.Failure, InARow: r.failed.InARow}
 		}
 		if job != nil {
-			o.Relaunch = r.site.outputs.Relaunch(s.History().Launches, o.Exit != nil)
+			o.Relaunch = relaunchForOutputs(ctx, r, s.History(), o.Exit)
 		}
 		select {
 		case o.RolledBack = <-rolledBack:

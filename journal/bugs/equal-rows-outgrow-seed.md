@@ -42,6 +42,6 @@ The first version took the mask for a new first line of the program's, and added
 
 **What it costs.** A right program whose saved rows repeat, or are only one or two, pays one relaunch in its life. One that rewrites pays two.
 
-**What remains.** A program that writes three or more unequal rows again exactly, at other steps, and then more, is not tried. Where no reads are recorded, a program with equal rows that reads them meets the mask, and the trial costs a second relaunch, or needs the sign by hand if the program crashes on it.
+**What remained.** All of the following has since been [closed](../proving-an-append.md). A program that writes three or more unequal rows again exactly, at other steps, and then more, is not tried. Where no reads are recorded, a program with equal rows that reads them meets the mask, and the trial costs a second relaunch, or needs the sign by hand if the program crashes on it.
 
-A model tried the trial in 114 runs, and found three programs that escape it: `test/e2e/outputs/equal-rows-escape-their-trial.sh` is open, and 0.6.0 passes it. A file that anything has read is not tried, since a program that reads its table back and writes it again would save the mask. A C or Python program that has closed the file shows nothing of how it was opened, and to doubt them all would cost each short output a relaunch. Trials also come one output at a time, so five outputs that first grew at different checkpoints took six launches.
+A model tried the trial in 114 runs, and found three programs that escape it: `test/e2e/outputs/equal-rows-escape-their-trial.sh`, which 0.6.0 passes. A file that anything has read is not tried, since a program that reads its table back and writes it again would save the mask. A C or Python program that has closed the file shows nothing of how it was opened, and to doubt them all would cost each short output a relaunch. Trials also come one output at a time, so five outputs that first grew at different checkpoints took six launches.

@@ -14,6 +14,8 @@ int kdg_set_aside(const char *name, char text[KEDGE_ERROR_BYTES]);
 /* The same for a file of --output, which the program is known to open. If the job has been saved, the name gets a copy of the rows: see seed.c. */
 int kdg_begin_given(const char *name, bool resumed, bool *seeded, char text[KEDGE_ERROR_BYTES]);
 bool kdg_has_unused_seed(const char *name);
+/* For such a file, once the run has exited with 0. KEDGE_EUNSAFE says that the job must be launched again: see trial.c. */
+int kdg_judge_given(const char *name, char text[KEDGE_ERROR_BYTES]);
 /* Undoes either, if no run has. If the output is this run's, its file is renamed into place. */
 int kdg_put_in_place(const char *name, const char *run, char text[KEDGE_ERROR_BYTES]);
 /* Undoes it while the job runs, and so only if the name is still free. It gives KEDGE_NONE if nothing is aside. */

@@ -233,6 +233,12 @@ void kdg_claim_outputs_at_last(kedge_t *k) {
 }
 
 /* A I/O thread that is stuck leaves when it can. Until then, each name is a link to its file, so that is a failure unless all have been withdrawn. */
+static bool has_feed_in_doubt(kedge_t *k) {
+  FOR_OUTPUTS(o, k)
+    if (kdg_is_in_doubt(&o->run_file->feed)) return true;
+  return false;
+}
+
 int kdg_leave_outputs(kedge_t *k) {
   struct survey *s = k->outputs->survey;
   kdg_dismiss_wards(k);
@@ -246,6 +252,7 @@ int kdg_leave_outputs(kedge_t *k) {
   bool any = kdg_count_outputs(k) && s->accepted, idle = kdg_await_idle(s->io_thread, kdg_after(k->max_stall));
   int64_t deadline = kdg_after(kdg_count_outputs(k) ? k->required_timeout : k->max_stall);
   if (idle) s->saved_seq = kdg_tally(k).saved_seq;
+  if (idle && has_feed_in_doubt(k)) kdg_flush_streams(k); /* its rows can be judged only now */
   int code = idle ? kdg_leave_run_files(s, deadline) : KEDGE_ETIMEOUT;
   if (code == KEDGE_ESYSTEM) kdg_fail(k, code, "%s", s->error);
   if (!idle && any && kdg_await_report(s->io_thread, deadline)) code = kdg_end_stuck_survey(s, deadline, k->error);

@@ -54,7 +54,8 @@ struct feed {
   uint64_t sign_value;
   struct timespec modified; /* the program's file, at the restore */
   struct mark seen;      /* the program's file, when it was last measured */
-  bool opened_late;      /* the program did not have it open then */
+  bool unproven;         /* the program did not have it open at the restore, and has yet to show that it appends: see trial.c */
+  int64_t written_before; /* by this process to any file, at the restore; or -1 */
   bool rewritten;        /* it has been refused for that, which later rows could hide */
   bool running;          /* its note has been made */
   int fd;                /* of that file, while a copy is unfinished */
@@ -124,11 +125,13 @@ struct run_file {
   struct feed feed;
   int64_t seed; /* the length with which the launch's file began, until a second restore; or NO_SEED */
   int shield; /* see shield.c; the program's descriptor through which the name leads, or -1 */
-  bool on_trial; /* see trial.c */
+  bool on_trial, masked;        /* see trial.c */
+  int calls, calls_before_mask; /* that have found no new row, while the feed was in doubt */
   int closes; /* see closer.c; -1 unless the rank has yet to show that it writes a file of --output */
   int writers; /* see closer.c; -1 but for rank 0's file of --output, from its restore on */
   struct heard heard; /* by that, since the last survey */
   bool open;        /* the program had a descriptor for it at the latest flush */
+  bool appending;   /* each had O_APPEND */
   int64_t offset;   /* where that stood */
   enum unit unit;   /* whose that was */
   bool seekable;    /* each was a C stream's or a Python file's, which write wherever it stands */
@@ -251,7 +254,6 @@ bool kdg_is_shield_text(const char *target);
 enum { SEEDED = KEDGE_NONE };
 int kdg_seed_launch(const struct run_file *b, bool resumed, char *text);
 bool kdg_has_own_entry(const char *path);
-bool kdg_shows_read(const struct run_file *b, const struct stat *info);
 bool kdg_is_unread(const struct run_file *b, const struct stat *info);
 bool kdg_forget_seed(const struct run_file *b);
 int64_t kdg_seed_bytes(const struct run_file *b);
@@ -265,10 +267,13 @@ bool kdg_was_begun_anew(const struct feed *f, const struct stat *info);
 bool kdg_has_only_new_rows(const struct run_file *b, const struct stat *info);
 int kdg_make_bare(const struct run_file *b, char *text); /* gives KEDGE_OK if that would change nothing */
 
-/* trial.c */
+/* trial.c. The last is for `kedge run`. */
+int64_t kdg_bytes_written(void);
+bool kdg_is_in_doubt(const struct feed *f);
 int kdg_begin_trial(struct run_file *b, char *text);
 int kdg_suspend_trial(struct run_file *b, char *text);
 int kdg_judge_growth(struct run_file *b, const struct stat *info, char *text);
+int kdg_judge_last_growth(struct run_file *b, char *text);
 
 /* feed.c */
 uint64_t kdg_sum_of_start(const struct run_file *b, int fd, int64_t bytes);
@@ -286,6 +291,8 @@ int kdg_feed_ends(struct run_file *b, int64_t first_bytes, char *text);
 bool kdg_feed_rest(struct run_file *b);
 /* For `kedge run`, once the program has gone. KEDGE_EUNSAFE says that its file is missing, or is not what was copied, and has been left alone. */
 int kdg_finish_feed(const struct run_file *b, char *text);
+/* Before that, if it has exited with 0. KEDGE_EUNSAFE says that it must be launched again. */
+int kdg_judge_ended_feed(const struct run_file *b, char *text);
 #pragma GCC visibility pop
 
 #endif

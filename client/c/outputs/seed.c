@@ -9,6 +9,7 @@
 
 #include <inttypes.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 
 enum { SEED_NOTE_BYTES = 24, UNREAD_AGE_S = 3600, SHORT_SEED_BYTES = 4096 };
 
@@ -130,11 +131,11 @@ int kdg_match_feed(struct run_file *b, char *text) {
   return code || !b->fed || !b->t.live ? code : kdg_begin_trial(b, text);
 }
 
-/* Through a pipe, since to touch a page past a file's end would kill the program. */
+/* Through a socket, since to touch a page past a file's end would kill the program, and trial.c would count a write to a pipe. */
 static bool copy_word(void *to, const void *from) {
   int ends[2];
-  if (pipe2(ends, O_CLOEXEC)) return false;
-  bool copied = write(ends[1], from, sizeof(uint64_t)) > 0 && read(ends[0], to, sizeof(uint64_t)) > 0;
+  if (socketpair(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, ends)) return false;
+  bool copied = send(ends[1], from, sizeof(uint64_t), 0) > 0 && read(ends[0], to, sizeof(uint64_t)) > 0;
   int error = errno;
   return close(ends[0]), close(ends[1]), errno = error, copied;
 }
@@ -169,17 +170,18 @@ bool kdg_was_begun_anew(const struct feed *f, const struct stat *info) {
   return (touched && info->st_size == f->skipped && f->skipped == f->base) || was_cut(f, f->sign);
 }
 
-bool kdg_shows_read(const struct run_file *b, const struct stat *info) {
+static bool shows_read(const struct run_file *b, const struct stat *info) {
   struct stat note;
   return lstat(b->seed_note, &note) || info->st_atime > note.st_mtime - UNREAD_AGE_S;
 }
 
-/* Kedge then reads the seed itself, since some file systems record no reads. */
+/* Kedge then reads the seed itself, since some file systems record no reads, and sets the time back. */
 bool kdg_is_unread(const struct run_file *b, const struct stat *info) {
   struct stat now;
-  if (kdg_shows_read(b, info)) return false;
-  int fd = open(b->place, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (shows_read(b, info)) return false;
+  int fd = open(kdg_written_file(b), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   bool recorded = fd >= 0 && read(fd, &(char){0}, 1) >= 0 && !fstat(fd, &now) && now.st_atime > info->st_atime;
+  if (recorded) futimens(fd, (struct timespec[]){info->st_atim, {.tv_nsec = UTIME_OMIT}});
   kdg_close(&fd);
   return recorded;
 }
@@ -199,7 +201,7 @@ static bool has_new_first_line(const struct run_file *b) {
 bool kdg_has_only_new_rows(const struct run_file *b, const struct stat *info) {
   const struct feed *f = &b->feed;
   if (!f->first_sign || f->taken != f->skipped || b->heard.other_write) return false;
-  return (was_cut(f, f->first_sign) || (!b->on_trial && has_new_first_line(b))) && kdg_is_unread(b, info);
+  return (was_cut(f, f->first_sign) || (!b->masked && has_new_first_line(b))) && kdg_is_unread(b, info);
 }
 
 /* Its first rows cannot be told from saved ones that it has copied, so this launch saves nothing. */

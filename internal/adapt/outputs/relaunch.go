@@ -1,6 +1,7 @@
 package outputs
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -36,6 +37,25 @@ func (k *Guard) Relaunch(launch int, ended bool) string {
 	case <-time.After(wait):
 	}
 	return ""
+}
+
+// JudgeLastRows follows an exit with 0, since no rank can judge what it writes once it has closed Kedge.
+// It fails with client.ErrUnsafe if the job must be launched again.
+func (k *Guard) JudgeLastRows(ctx context.Context, epoch Epoch) error {
+	if k == nil || len(k.given) == 0 {
+		return nil
+	}
+	return k.move(ctx, func() error {
+		if err := k.checkEpoch(ctx, epoch); err != nil {
+			return err
+		}
+		return k.each(ctx, func(name string) error {
+			if !k.named[name] {
+				return nil
+			}
+			return client.JudgeGivenOutput(name)
+		})
+	})
 }
 
 // readRelaunch opens the directory, so that NFS does not answer from its cache.
