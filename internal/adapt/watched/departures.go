@@ -121,8 +121,9 @@ func (d *departures) release(floor string) {
 // reinspect describes a set again, and has the outputs marked. The program cannot be asked to write a lost file's rows again once it has ended.
 func (s *Session) reinspect(ctx context.Context, c set, lengths []map[string]int64) (files [][]slice, against objection, err error) {
 	reports, err := s.ask(ctx, func(i int) order { return order{Verb: reinspect, Key: c.key, Lengths: lengths[i]} })
-	against = s.objections(reports)
+	against, s.packed = s.objections(reports), nil
 	for node, r := range reports {
+		s.packed = append(s.packed, where(r.Packed, func(output string) bool { return !slices.Contains(s.packed, output) })...)
 		for _, output := range r.Left {
 			if isHeld := slices.Contains(reports[s.carer(node, output)].Held, output); !isHeld && against.why == "" && c.proof != exited {
 				against.why = "the program has begun " + output + " and moved it away before Kedge could open it, so a restore could not put its rows back"

@@ -14,6 +14,8 @@ const (
 	renameWait = 2 * time.Second
 	// maxStall can be long, since a watcher that waits for its agent holds up no rank.
 	maxStall = time.Minute
+	// packersRest keeps a program that reads its input beside its outputs from waking the watcher at each read.
+	packersRest = 10 * time.Millisecond
 	// patience is how long a job may write sets that can never be saved.
 	patience = time.Minute
 	// unpackWait is how long an old set that is being unpacked may stand still before it gets its old time back.

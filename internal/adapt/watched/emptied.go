@@ -13,7 +13,7 @@ import (
 
 // A program may pack a month just after a set, and then empty the file in place. Holding the file open keeps none of those rows.
 // So the watcher only notes how each output begins when it first sees a set. If an output no longer begins so
-// when that set is saved, the restore asks whether the program packs it again.
+// when that set is saved, the restore asks whether the program packs it again. It also asks if packers.go has heard it read.
 
 // glimpse has the marks of the outputs with records of a set, from when the set was seen to have so many files.
 type glimpse struct {
@@ -41,15 +41,33 @@ func (r *rotations) glimpseSets() {
 	}
 }
 
-// emptiedAfter returns how those outputs began that have been emptied since a set, and have none of its rows now.
-func (r *rotations) emptiedAfter(key string) marks {
-	emptied := marks{}
-	for output, m := range r.glimpses[key].marks {
-		if !m.describes(output) && fileOf(r.node.matcher, output).lastRecord(r.node.spares.marks[output].Bytes).key == "" {
-			emptied[output] = m
+// noteEmptied looks at the outputs that have no record of a set. It notes how those began that have been emptied since.
+func (r *rotations) noteEmptied(key string) {
+	w, s, beganNs := r.node, &r.node.spares, r.beganNs(key)
+	s.emptied, s.rowless = marks{}, nil
+	for output, saved := range s.marks {
+		if _, hasLeft := s.ended[output]; hasLeft || fileOf(w.matcher, output).lastRecord(saved.Bytes).key != "" {
+			continue
+		} else if m, wasSeen := r.glimpses[key].marks[output]; wasSeen && !m.describes(output) {
+			s.emptied[output] = m
+		} else if stampOf(output).ModifiedNs < beganNs && beganNs < math.MaxInt64 {
+			continue
+		} else if w.packers == nil && w.observing && isMadeBy(output, beganNs) {
+			s.emptied[output] = mark{}
+		} else {
+			s.rowless = append(s.rowless, output)
 		}
 	}
-	return emptied
+}
+
+// withPacked adds those that some node has heard to be read. How they began is not known.
+func (s *spares) withPacked(read []string) marks {
+	for _, output := range s.rowless {
+		if slices.Contains(read, output) {
+			s.emptied[output] = mark{}
+		}
+	}
+	return s.emptied
 }
 
 // chooseEmptied settles the mark of such an output for a restore. A month that its user has put back once is put back at every launch.
@@ -60,11 +78,14 @@ func chooseEmptied(w *watcher, saved marks, key, output string, begins mark) err
 	if exists(missed) {
 		sources = append(sources, spares...)
 	}
-	at := slices.IndexFunc(sources, begins.describes)
+	at := slices.IndexFunc(sources, func(path string) bool {
+		first := outputFile{fileOf(w.matcher, output).output, path}.firstKey()
+		return begins.describes(path) && first != "" && first <= key
+	})
 	if at < 0 && (exists(gone) || !exists(output)) {
 		return nil
 	} else if at < 0 {
-		return errcode.New(errcode.Mismatch, "the program emptied %s just after this set. If it packs that file again when it resumes, put the file back "+
+		return errcode.New(errcode.Mismatch, "the program seems to have packed and emptied %s just after this set. If it packs that file again when it resumes, put the file back "+
 			"under that name first, or it would pack an empty one. If it does not, make the directory %s. "+
 			"A program that removes the file once it is packed needs neither", output, gone)
 	}

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// events is a queue of inotify's.
+// events is a queue of inotify's, or of fanotify's, which drain cannot read.
 type events struct{ *os.File }
 
 func newEvents() (events, error) {

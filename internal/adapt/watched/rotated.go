@@ -67,7 +67,8 @@ func (r *rotations) cover(key string) (against string, err error) {
 	if unkept := r.node.spares.cover(key, r.node.marks); unkept != nil {
 		against = unkept.Error() // there may be room for a later set
 	}
-	r.node.spares.ended, r.node.spares.emptied = endedAt(r.node, key), r.emptiedAfter(key)
+	r.node.spares.ended = endedAt(r.node, key)
+	r.noteEmptied(key)
 	return against, nil
 }
 
@@ -116,15 +117,20 @@ func (r *rotations) setsOutlived(opened string, keys []string) (outlived []strin
 	target, _ := os.Readlink(opened)
 	isUndated := unseen != nil || unhidden(target) != target // only the link to a hidden file has left
 	for i, key := range keys {
-		beganNs, leftNs := int64(math.MaxInt64), stat.Ctim.Nano()
-		for _, path := range r.node.lister.sets[key].paths {
-			beganNs = min(beganNs, stampOf(path).ModifiedNs)
-		}
+		beganNs, leftNs := r.beganNs(key), stat.Ctim.Nano()
 		if isUnknown := isUndated || beganNs == leftNs; beganNs < leftNs || i == 0 && isUnknown {
 			outlived = append(outlived, key)
 		}
 	}
 	return outlived
+}
+
+func (r *rotations) beganNs(key string) int64 {
+	beganNs := int64(math.MaxInt64)
+	for _, path := range r.node.lister.sets[key].paths {
+		beganNs = min(beganNs, stampOf(path).ModifiedNs)
+	}
+	return beganNs
 }
 
 // countEnded has a set count each file that ended at it, if the program has since gone on to another name of that series.

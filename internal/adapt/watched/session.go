@@ -73,6 +73,7 @@ type Session struct {
 	whole           shape       // of the newest checkpoint, or else of the starting set
 	prunable        []string    // the labels of that checkpoint, and of the sets before it that may be left
 	held            *heldSet    // while one waits for its commit
+	packed          []string    // the outputs that have been read since the set that is staged
 	ledger          ledger
 	fixed           fixed
 	bare            map[located]bareLines

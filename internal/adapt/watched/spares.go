@@ -32,6 +32,7 @@ type spares struct {
 	marks    marks               // of the set that is about to be saved
 	ended    marks               // and of the months that ended at it
 	emptied  marks               // or were emptied after it
+	rowless  []string            // the other outputs that have no record of it
 	needless bool                // the program has exited with 0
 }
 

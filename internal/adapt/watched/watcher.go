@@ -46,6 +46,7 @@ type watcher struct {
 	spares     spares
 	endings    endings
 	departures *departures   // nil unless this node listens
+	packers    *packers      // the same
 	begun      chan struct{} // a new output has been heard of
 	observing  bool          // the program may have started
 	inspected  inspection
@@ -155,6 +156,7 @@ func (w *watcher) close() {
 		w.renames.events.Close()
 	}
 	w.departures.close()
+	w.packers.close()
 	if w.k != nil {
 		_ = w.k.Close() // each checkpoint was waited for
 	}
@@ -232,6 +234,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 			r.Against, err = w.rotations.cover(o.Key)
 		}
 		r.Left, _ = w.departures.since(o.Key)
+		r.Packed = w.packers.readSince(o.Key)
 		r.Held, err = w.rotations.outlived[o.Key], cmp.Or(w.hiding.checkRenamed(w), err)
 	case confirm:
 		return w.confirm(o.Key), nil
@@ -283,6 +286,8 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	}
 	if len(w.matcher.output) > 0 && w.matcher.naming != byRename {
 		var deaf error
+		outputs, _ := listOutputs(w.matcher, func(string) bool { return true }) // a save reports a directory that cannot be read
+		w.packers = hearPackers(w.matcher, outputs)
 		if w.departures, deaf = hearDepartures(w.matcher, w.begun); deaf != nil {
 			r.Notes = append(r.Notes, "cannot hear of outputs that come and go within seconds: "+deaf.Error())
 		}
@@ -330,6 +335,7 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 	maps.DeleteFunc(w.verdicts, func(key string, _ verdict) bool { return key <= floor })
 	maps.DeleteFunc(w.rotations.outlived, func(key string, _ []string) bool { return key <= floor })
 	w.departures.release(floor)
+	w.packers.release(floor)
 	w.endings.release(w.saved)
 	for _, s := range w.searches {
 		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })

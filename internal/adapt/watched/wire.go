@@ -67,7 +67,7 @@ type order struct {
 	Read       bool             // commit: the launch has read the set that it was given
 	Superseded []string         // commit and release: the labels of the sets to prune
 	Slices     []slice          // stage: to copy; prepare and publish: one of each file to put back
-	Paths      []string         // sorted. prepare: files that are in place; fill: that are not; observe: restored ones
+	Paths      []string         // sorted. prepare: files that are in place; fill: that are not; observe: restored ones; commit: Packed, of all nodes
 	Moved      []string         // observe: shared names that the first node has moved aside
 	Lengths    map[string]int64 // reinspect: of the outputs in this node's care
 }
@@ -113,6 +113,7 @@ type report struct {
 	Cuts    map[string]cut  // search: of the outputs in its care
 	Left    []string        // reinspect: the outputs that it has heard leave their names since the set
 	Held    []string        // and those in its care that it had open when they did
+	Packed  []string        // and those that it has heard another process read since the set
 	Newest  string          // lookOut: a file
 	Age     time.Duration   // of its last change
 
