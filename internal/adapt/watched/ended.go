@@ -88,15 +88,30 @@ func (e *endings) left(w *watcher, output string, hasRecords bool) error {
 	if delete(e.months, output); month == nil || hasRecords {
 		return nil
 	}
+	sign, gone := signOf(output, "missed", month.holds), signOf(output, "gone", mark{})
 	// Without --output-flushed, the set was saved only once the next month had a record.
 	next, isMarked := w.trials.restored[output]
 	if hadRecords := isMarked && (!w.Flushed || next.first.key != ""); !hadRecords {
 		month.lasting = true // the next month may really have no rows
+		if !isMarked || exists(gone) || hasOutlivedSet(w, output) {
+			return nil
+		}
+		e.missed = errcode.New(errcode.Unsafe, "the program has moved %s away with no row as it resumed, and may have meant the month that ended at its last set. "+
+			"If so, make the directory %s, and that month is put back. If this month really had no rows, make the directory %s. Then run the job again", output, sign, gone)
 		return nil
 	}
-	e.missed = fmt.Errorf("the program has moved %s away again, as it did just after its last set, so the next launch puts that month back", output)
-	sign := signOf(output, "missed", month.holds)
+	e.missed = cmp.Or(e.missed, fmt.Errorf("the program has moved %s away again, as it did just after its last set, so the next launch puts that month back", output))
 	return cmp.Or(makeSparesDir(sign), vfs.Sync(filepath.Dir(sign)))
+}
+
+// hasOutlivedSet reports whether the launch began a set before a file left this name. One that packs its last month again does that first.
+func hasOutlivedSet(w *watcher, output string) bool {
+	for key, outputs := range w.rotations.outlived {
+		if key > w.lister.start && slices.Contains(outputs, output) {
+			return true
+		}
+	}
+	return false
 }
 
 // settled fails once the launch has nothing more to show.
