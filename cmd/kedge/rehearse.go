@@ -65,6 +65,7 @@ reproducible by itself, 22 if nothing was proven, 70 if the job fails unbroken.`
 	f.BoolVar(&c.Launcher, "launcher", false, "as for kedge run")
 	addWatchFlags(f, &c.Watch)
 	f.StringArrayVar(&c.Watch.Output, "output", nil, "as for kedge run; these files are compared too")
+	f.StringArrayVar(&c.Watch.Series, "output-series", nil, "as for kedge run")
 	f.BoolVar(&c.Watch.Flushed, "output-flushed", false, "as for kedge run")
 	f.StringVar(&c.Watch.Again, "output-again", "", "as for kedge run")
 	f.IntVar(&c.Spares, "spares", 0, "as for kedge run, in Slurm")

@@ -92,6 +92,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	_ = f.MarkDeprecated("watch-regular", "it has no effect, since a set is saved only once it is proven whole")
 	f.StringArrayVar(&o.Watch.Output, "output", nil, "files that COMMAND appends to, which a restore cuts back; with --watch, add how a record begins, as in 'log={step} '")
 	f.BoolVar(&o.Watch.Flushed, "output-flushed", false, "with --watch: COMMAND flushes every --output before each set; needed for one that is rarely written")
+	f.StringArrayVar(&o.Watch.Series, "output-series", nil, "with --watch: the pattern of an --output whose files follow one another, as months do, so that a finished one needs no later record")
 	f.StringVar(&o.Watch.Again, "output-again", "",
 		"with --watch: cut or keep the saved record of an --output, if COMMAND writes its {time} again on resuming")
 	f.Var(&o.Outputs, "outputs", "after the store has moved: whether the outputs that the job had finished are its own, or those of a job that this one is a copy of")

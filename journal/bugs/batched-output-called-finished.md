@@ -8,4 +8,4 @@ Script: `test/e2e/watch/batched-output-called-finished.sh`. A model found it, as
 
 **Fix.** The names of a series must differ only in numbers and the English names of months (`watched/series.go`). The script failed before that. Other series, such as `spring.txt` and `summer.txt`, need `--output-flushed`, as in 0.6.0.
 
-**What remains.** Unrelated files whose names differ only in a number [still pass for a series](batched-probe-called-finished.md).
+**What remains.** Unrelated files whose names differ only in a number [passed for a series too](batched-probe-called-finished.md), so a series must now be declared.

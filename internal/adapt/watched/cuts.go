@@ -175,7 +175,7 @@ func (s *Session) lengths(ctx context.Context, c set, writtenNs int64) (lengths 
 	if against = s.objections(reports); err != nil || against.why != "" {
 		return nil, against, err
 	}
-	var unproven []string
+	var unproven, undeclared []string
 	files := make([]int, len(s.output))
 	for node, r := range reports {
 		lengths[node] = map[string]int64{}
@@ -190,6 +190,8 @@ func (s *Session) lengths(ctx context.Context, c set, writtenNs int64) (lengths 
 				continue
 			} else if !series.isFinished(located{node, path}, at.Span) {
 				unproven = append(unproven, path)
+			} else if !s.Flushed && !slices.Contains(s.Series, fileOf(s.matcher, path).given) {
+				undeclared = append(undeclared, path)
 			}
 			if c.proof == exited || at.ModifiedNs < writtenNs || at.WholeLines && at.ModifiedNs == writtenNs {
 				lengths[node][path] = at.Bytes
@@ -206,9 +208,15 @@ func (s *Session) lengths(ctx context.Context, c set, writtenNs int64) (lengths 
 			unproven = append(unproven, o.text)
 		}
 	}
-	if against.why == "" && len(unproven) > 0 && c.proof != exited && (!s.Flushed || c.proof != followed) {
+	switch {
+	case against.why != "", c.proof == exited, s.Flushed && c.proof == followed:
+	case len(unproven) > 0:
 		against = objection{why: fmt.Sprintf("%s has no later record yet, so earlier ones may be in a buffer; check its mark, "+
 			"or give --output-flushed if the program flushes it before each set", sorted(unproven)[0]), quiet: c.proof == marked}
+	case len(undeclared) > 0:
+		path := sorted(undeclared)[0]
+		against = objection{why: fmt.Sprintf("%s has no later record yet, so the program may hold rows back from it; if it never goes back to such a file "+
+			"once it has begun the next, give --output-series '%s'", path, fileOf(s.matcher, path).given)}
 	}
 	return lengths, against, nil
 }

@@ -15,6 +15,7 @@ type Patterns struct {
 	Restart []string // --watch: the parts of a set
 	Output  []string // --output: appended files, each as FILE=MARK
 	Flushed bool     // --output-flushed: the program flushes them before each set
+	Series  []string // --output-series: the patterns of those whose files follow one another
 	Checker string   // --check: a set's size in bytes, a format's name, or a command
 	Again   string   // --output-again: what becomes of a saved record whose time a resumed launch writes again
 	Done    string   // --done: a file that says that a set is finished
@@ -65,6 +66,10 @@ func (p Patterns) OutputFiles() (files []string) {
 	return files
 }
 
+func areWildOutputs(named, outputs []string) bool {
+	return !slices.ContainsFunc(named, func(file string) bool { return !slices.Contains(outputs, file) || !strings.ContainsAny(file, "*?") })
+}
+
 // splitOutput cuts at the first = that follows no backslash. No argument can hold a NUL.
 func splitOutput(text string) (file, mark string) {
 	file, mark, _ = strings.Cut(strings.ReplaceAll(text, `\=`, "\x00"), "=")
@@ -80,6 +85,9 @@ func (p Patterns) compile() (m matcher, err error) {
 			p.Checker, strings.Join(formats.Names(), ", "))
 	case p.Flushed && len(p.Output) == 0:
 		return m, errcode.New(errcode.Invalid, "--output-flushed goes with --output")
+	case len(p.Series) > 0 && (len(p.Restart) == 0 || !areWildOutputs(p.Series, p.OutputFiles())):
+		return m, errcode.New(errcode.Invalid, "--output-series goes with --watch, and repeats the pattern of an --output that has * or ?, without its mark, "+
+			"as in --output 'hist.*={step} ' --output-series 'hist.*'")
 	case !slices.Contains([]string{"", cutAgain, keepAgain}, p.Again):
 		return m, errcode.New(errcode.Invalid, "--output-again takes %s or %s, and not %q", cutAgain, keepAgain, p.Again)
 	case p.Again != "" && !strings.Contains(strings.Join(p.Output, " "), string(byTime)):
@@ -115,6 +123,7 @@ func (p Patterns) compile() (m matcher, err error) {
 		if err != nil {
 			return m, err
 		}
+		compiled.given, _ = splitOutput(text)
 		compiled.pattern = m.respell(compiled.pattern)
 		m.output = append(m.output, compiled)
 	}

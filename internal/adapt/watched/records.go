@@ -17,6 +17,7 @@ import (
 // output is a pattern of appended files, and how their records begin.
 type output struct {
 	pattern
+	given    string // the pattern, as the user wrote it
 	mark     string
 	by       naming           // that of the sets
 	loneTime bool             // the mark is a time and a blank

@@ -30,6 +30,9 @@ func (p Patterns) Flags() (words []string) {
 	for _, text := range p.Output {
 		add("--output="+text, true)
 	}
+	for _, text := range p.Series {
+		add("--output-series="+text, true)
+	}
 	add("--output-flushed", p.Flushed)
 	add("--output-again="+p.Again, p.Again != "")
 	add("--check="+p.Checker, p.Checker != "")

@@ -15,6 +15,7 @@ import (
 // It needs none if no process has it open, and a file that begins where it ends has one. The first alone
 // proves nothing, since a death closes files too, and a program may hold rows back while its file is closed.
 // One pattern may also name unrelated files, so those of a series must have names that differ only in a number or a date.
+// Even so, numbered probes that get their rows in batches look just the same, so a set counts on this only with --output-series.
 
 var dateInName = regexp.MustCompile(`(?i)([0-9]+|jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|` +
 	`aug(ust)?|sep(tember)?|oct(ober)?|nov(ember)?|dec(ember)?)+`)

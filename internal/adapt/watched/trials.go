@@ -160,7 +160,7 @@ func (t *trials) judge() error {
 			return err
 		} else if o.finished && next.key > t.node.lister.start {
 			return errcode.New(errcode.Unsafe, "the checkpoint took %s for a finished file of a series, but the program has added to it, so it may lack rows that were held back. "+
-				"If the program writes each row at once, give --output-flushed. Otherwise give that file an --output of its own, and roll back to a step that it has a record of", path)
+				"If the program writes each row at once, give --output-flushed. Otherwise leave --output-series out, and roll back to a step that it has a record of", path)
 		} else if slices.Contains(o.further, next.key) {
 			return errDisorder(t.node.LostNodes, "the restore cut %s at its record of %s, but the program went on with that of %s, and the rows between are now only in a cut; "+
 				"have the mark match a label in the sets' units, or run again if you have made it write less often", path, o.first.label, next.label)

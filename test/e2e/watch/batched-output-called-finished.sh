@@ -21,7 +21,7 @@ for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
         subprocess.run(["sh", "../await", "15"])
         os.kill(os.getpid(), 9)
 M
-outputs=(--output '*.txt={step} ')
+outputs=(--output '*.txt={step} ' --output-series '*.txt')
 control && outputs=(--output 'totals.txt={step} ' --output 'storms.txt={step} ')
 run --ranks 1 --start-from none --watch 'restart.{step}' --check 'test -s "$1"' "${outputs[@]}" -- python3 ../model.py >"$T/log" 2>&1; status=$?
 cat "$T/log"

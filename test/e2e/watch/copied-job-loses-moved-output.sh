@@ -9,7 +9,7 @@ cat >model.sh <<'M'
 for ((s = KEDGE_RESTORED_STEP + 1; s <= $1; s++)); do echo "$s" >>"month$s.txt"; sleep 0.3; echo "$s" >"restart.$s"; sleep 0.3; done
 M
 chmod +x model.sh; mkdir job
-run() { (cd job && timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'restart.{step}' --start-from none --check 2 --output 'month*.txt={step}' -- ../model.sh "$1") >log 2>&1; }
+run() { (cd job && timeout -k 5 110 "$K" run --dir "$T/k" --ranks 1 --max-failures 1 --watch 'restart.{step}' --start-from none --check 2 --output 'month*.txt={step}' --output-series 'month*.txt' -- ../model.sh "$1") >log 2>&1; }
 pair_up --keep-durable 9 && run 1 && run 3 && own=$(id_of 3) && op rollback --step 1 --pin-newer && run 1 || no_setup "$(cat log)"
 [ ! -e job/month2.txt ] || no_setup "nothing was moved aside"
 [ -n "$CONTROL" ] || { mv job original && cp -a original job; } || no_setup "no copy"

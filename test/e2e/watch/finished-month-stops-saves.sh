@@ -14,7 +14,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 21); do
   [ $step:$KEDGE_LAUNCH != 17:1 ] || kill -KILL $$
 done
 SH
-job() { run --ranks 1 --start-from none --watch 'restart.{step}' --check 'test -s "$1"' --output 'hist.*.txt={step} ' "$@" >"$T/log" 2>&1; status=$?; cat "$T/log"; }
+job() { run --ranks 1 --start-from none --watch 'restart.{step}' --check 'test -s "$1"' --output 'hist.*.txt={step} ' --output-series 'hist.*.txt' "$@" >"$T/log" 2>&1; status=$?; cat "$T/log"; }
 run_limit=60 job --done 'done.{step}' -- sh -e ../model.sh
 [ "$status $(xargs <../starts)" = "0 0 15" ] || wrong "status $status, the launches began at $(xargs <../starts), and these steps are saved: $(steps durable)"
 [ "$(cut -d' ' -f1 hist.?.txt | xargs)" = "$(seq 21 | xargs)" ] || wrong "the months have $(xargs <hist.?.txt)"

@@ -20,7 +20,7 @@ for step in range(began + 1, 31):
     if (began, step) == (0, 17): subprocess.run(["sh", "../await", "15"])
     if (began, step) == (0, int(sys.argv[1])): os.kill(os.getpid(), 9)
 M
-job() { run --ranks 1 --start-from none --watch 'restart.{step}' --done 'done.{step}' --check 'test -s "$1"' --output 'probe.*.txt={step} ' -- python3 ../model.py "$1" 2>&1; }
+job() { run --ranks 1 --start-from none --watch 'restart.{step}' --done 'done.{step}' --check 'test -s "$1"' --output 'probe.*.txt={step} ' --output-series 'probe.*.txt' -- python3 ../model.py "$1" 2>&1; }
 for try in 1 2; do
   job 17 >"$T/log"; status=$?; cat "$T/log"
   [ $status = 70 ] && grep -q "took probe.1.txt for a finished file" "$T/log" || wrong "run $try of the first job has the status $status"

@@ -15,7 +15,7 @@ M
 mkdir job; cd job
 cluster up --nodes 5 --racks 5 --plain-store
 timeout -k 10 200 "$K" run --dir "$T/k" --ranks 3 --start-from none --watch 'restart.{step}' --done 'done.{step}' --check 'test -s "$1"' \
-  --output 'hist.*.txt={step} ' -- sh -e ../model.sh >../log 2>&1 & job=$!
+  --output 'hist.*.txt={step} ' --output-series 'hist.*.txt' -- sh -e ../model.sh >../log 2>&1 & job=$!
 reaches() { await test -s ../at.$1; await holds list "any(c['step'] == $2 for c in j)"; }
 reaches 3 2; cluster kill node0
 reaches 6 4

@@ -41,7 +41,7 @@ case $KEDGE_LAUNCH:$1 in
 esac
 SH
 gfortran -o ../model ../model.f90 || no_setup "gfortran"
-run --ranks 1 --start-from none --watch 'restart.{step}' --done 'done.{step}' --check 'test -s "$1"' --output 'hist.*.txt={step} ' -- ../model >"$T/log" 2>&1; status=$?
+run --ranks 1 --start-from none --watch 'restart.{step}' --done 'done.{step}' --check 'test -s "$1"' --output 'hist.*.txt={step} ' --output-series 'hist.*.txt' -- ../model >"$T/log" 2>&1; status=$?
 cat "$T/log"
 rows=$(zcat hist.0.txt.gz | cut -d' ' -f1 | xargs)
 [ "$rows" = "1 2 3 4" ] && right "status $status, and the month has each step once"

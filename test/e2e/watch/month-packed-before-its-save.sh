@@ -14,7 +14,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 9); do
   esac
 done
 SH
-job() { run --ranks 1 --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'hist.*.txt={step} ' -- sh -e ../model.sh >"$T/log" 2>&1; status=$?; cat "$T/log"; }
+job() { run --ranks 1 --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'hist.*.txt={step} ' --output-series 'hist.*.txt' -- sh -e ../model.sh >"$T/log" 2>&1; status=$?; cat "$T/log"; }
 expect() { [ "$status $(zcat hist.0.txt.gz | cut -d' ' -f1 | xargs)" = "$1 1 2 3 4 5" ] || wrong "status $status $2, and the month has $(zcat hist.0.txt.gz | xargs)"; }
 export KEDGE_AGENT_KEEP_DURABLE=1steps:9
 job; expect 0 "at first"

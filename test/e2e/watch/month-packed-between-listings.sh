@@ -16,7 +16,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 9); do
   esac
 done
 SH
-run --ranks 1 --start-from none --watch 'restart.{step}' --done 'done.{step}' --check 'test -s "$1"' --output 'hist.*.txt={step} ' -- sh -e ../model.sh >"$T/log" 2>&1 & job=$!
+run --ranks 1 --start-from none --watch 'restart.{step}' --done 'done.{step}' --check 'test -s "$1"' --output 'hist.*.txt={step} ' --output-series 'hist.*.txt' -- sh -e ../model.sh >"$T/log" 2>&1 & job=$!
 descendants() { local child; for child in $(pgrep -P "$1"); do echo "$child"; descendants "$child"; done; }
 is_stopped() { ! grep -qs '^State:.[^T]' /proc/"$1"/task/*/status; }
 await test -e ../ready

@@ -15,7 +15,7 @@ M
 mkdir job; cd job
 cluster up --nodes 5 --racks 5 --plain-store
 timeout -k 10 110 "$K" run --dir "$T/k" --ranks 3 --start-from none --watch 'restart.{step}' --done 'done.{step}' --check 'test -s "$1"' \
-  --output 'hist.*.txt={step} ' -- sh -e ../model.sh >../log 2>&1 & job=$!
+  --output 'hist.*.txt={step} ' --output-series 'hist.*.txt' -- sh -e ../model.sh >../log 2>&1 & job=$!
 await test -s ../paused; await holds list "any(c['step'] == 3 for c in j)"
 control || { cluster kill node0; await grep -q "lost node0" ../log; }
 kill -KILL "$(cat ../paused)" 2>/dev/null

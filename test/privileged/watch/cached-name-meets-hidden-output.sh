@@ -23,7 +23,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 12); do
 done
 M
 job=(--store "$S" --hosts "node0,node1" --shell "sh $T/shell" --agent "--listen 127.0.0.1:0" --watch 'r.{step}' --done 'done.{step}'
-  --start-from none --check 'test -s "$1"' --output 'hist.*.txt={step} ' -- sh -e "$T/model.sh")
+  --start-from none --check 'test -s "$1"' --output 'hist.*.txt={step} ' --output-series 'hist.*.txt' -- sh -e "$T/model.sh")
 "$K" run "${job[@]}" & launcher=$!
 await test -d "$T/at.4"; await holds list "[c for c in j if c['state'] == 'durable']"
 kill_tree $launcher 2>/dev/null

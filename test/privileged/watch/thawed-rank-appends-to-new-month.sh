@@ -28,7 +28,7 @@ for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
     if step % 5 == 0:
         with open(f"restart.{step}", "w") as f: print(100 + step, file=f)
 M
-run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'hist.*.txt={step} ' -- python3 ../model.py >../log 2>&1 & job=$!
+run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'hist.*.txt={step} ' --output-series 'hist.*.txt' -- python3 ../model.py >../log 2>&1 & job=$!
 await test -e ../at-16
 await holds list "any(c['step'] == 10 and c['state'] == 'durable' for c in j)"
 echo FROZEN >"$G/h1/freezer.state"

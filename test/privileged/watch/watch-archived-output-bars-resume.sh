@@ -8,7 +8,7 @@
 cat >../model <<'SH'
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) $1); do echo "$step " >>log.from$KEDGE_RESTORED_STEP; echo $step >state.$step; done
 SH
-job() { run --max-failures 2 --watch 'state.{step}' --start-from none --check 2 --output 'log.*={step} ' -- sh ../model "$1"; }
+job() { run --max-failures 2 --watch 'state.{step}' --start-from none --check 2 --output 'log.*={step} ' --output-series 'log.*' -- sh ../model "$1"; }
 job 3 || no_setup "the first run: $(cat "$T/log")"
 mine "mkdir archive; mv log.from0 archive; ln -s archive/log.from0 ."
 control || mine "chmod -R a-w archive"

@@ -28,7 +28,7 @@ for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
         with open(f"restart.{step}", "w") as f: print(100 + step, file=f)
     time.sleep(0.1)
 M
-run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'history.?={step} ' -- python3 ../model.py >../log 2>&1 & job=$!
+run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'history.?={step} ' --output-series 'history.?' -- python3 ../model.py >../log 2>&1 & job=$!
 await test -e ../at-17
 await holds list "any(c['step'] == 10 and c['state'] == 'durable' for c in j)"
 echo FROZEN >"$G/h1/freezer.state"
