@@ -252,9 +252,10 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A checkpoint call never searches for buffers](no-search-for-buffers.md) | Stands |
 | [Priming a launch's file of --output](priming-a-launchs-file.md) | **Replaced** by [seeding-a-launchs-file](seeding-a-launchs-file.md). |
 | [A resumed launch finds its saved rows](seeding-a-launchs-file.md) | Stands |
+| [A program that opens its output late must prove that it appends](proving-an-append.md) | Stands |
 | [One opener for the notes beside users' files](one-opener-for-notes.md) | Stands |
 | [Trying to break the rules for users' files](breaking-the-rules-for-files.md) | Record |
-| [Observing what a program does to its files](observing-users-files.md) | Partly: the trial of a month and the test for equal rows were taken out. |
+| [Observing what a program does to its files](observing-users-files.md) | Partly: the trial of a month and the test for equal rows were taken out, and a series must now be declared. |
 | [What the rules for outputs cost](what-the-rules-for-outputs-cost.md) | Record |
 
 ## Watched programs
@@ -274,6 +275,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A watched job declares its start and its yardstick](declaring-a-watched-start.md) | Stands |
 | [A watched output is on trial after a restore](watched-outputs-on-trial.md) | **Replaced** by [watched-outputs-by-rule](watched-outputs-by-rule.md). |
 | [Watched outputs get the library's protections](watched-outputs-by-rule.md) | Stands |
+| [Hearing that a month is packed](hearing-a-month-packed.md) | Stands |
 | [Trimming the watcher](trimming-the-watcher.md) | Stands |
 | [Watching real models](watching-real-models.md) | Record |
 

@@ -12,7 +12,7 @@ Each script passes with its control, and was also run on 0.6.0.
 | [A month is packed after its last set](bugs/month-packed-after-its-last-set.md) | The month is destroyed. | The same | Fixed, but for [a fixed name](bugs/fixed-name-packed-after-its-last-set.md) |
 | [A month comes and goes between listings](bugs/month-packed-between-listings.md) | Rows are destroyed. | The same | Open |
 | [A batched output passes for finished](bugs/batched-output-called-finished.md) | Rows are missing. | Right | Fixed |
-| [So does a numbered one](bugs/batched-probe-called-finished.md) | Rows are missing. | Right | Open |
+| [So does a numbered one](bugs/batched-probe-called-finished.md) | Rows are missing. | Right | Fixed later |
 | [A thawed rank appends to a new month](bugs/thawed-rank-appends-to-new-month.md) | A row comes twice. | The same | Open |
 | [A thawed rank renames the output](bugs/thawed-rank-renames-live-output.md) | A month is replaced. | The same | Open |
 | [Plain `gzip` meets a hidden name](bugs/plain-gzip-fails-after-lost-node.md) | The job stops. | Right | Open |

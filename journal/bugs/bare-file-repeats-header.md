@@ -12,4 +12,4 @@ Script: `test/e2e/outputs/bare-file-repeats-header.sh`. A model found it, as a t
 
 **The fix.** A model that has dropped all the saved rows without reading them cannot have copied any. So its whole file is added, the seed stays, and no second launch is needed. `test/e2e/outputs/rewritten-table-has-one-header.sh` has a header that depends on the size, beside a table whose rows are copied in another format.
 
-**What remains.** Where a read cannot be ruled out, the file becomes bare as before. See [observing instead of guessing](../observing-users-files.md).
+**What remains.** Where a read cannot be ruled out, the file [becomes bare as before](read-table-repeats-header.md). See [observing instead of guessing](../observing-users-files.md).

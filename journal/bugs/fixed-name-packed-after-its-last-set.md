@@ -17,6 +17,8 @@ Script: `test/e2e/watch/fixed-name-packed-after-its-last-set.sh`. A model found 
 
 A rollback to an older set of this kind finds no spare, so nothing could be undone. That restore is refused until the user has put the month back, or has said once that the program does not miss it: `test/e2e/watch/rollback-to-packed-month.sh`.
 
-**What remains.** With `--output-flushed`, a failure before the next month's first row leaves no proof. The month's spare is then put aside, with a note, when the next set is saved. A program that reads its old month as it resumes, and fails for want of it, is not helped.
+**With no proof.** With `--output-flushed`, a failure before the next month's first row leaves none, and the month's spare used only to be put aside. A program that packs again does so before it begins any set. So if an empty file leaves that early, the job now ends with 70 and asks which it was: `test/e2e/watch/rare-month-packed-again.sh`. A right model whose empty month ends between two sets is asked too, once.
 
-**A month that is emptied in place.** A model that tested the fix packed with `gzip <hist >month.gz; : >hist`, and lost the month in silence: `test/e2e/watch/month-packed-and-emptied.sh`. A held descriptor keeps nothing of such a file, and a copy made when the set appears would lack the rows in the program's buffer. Nor can a relaunch show that an empty file was emptied again. So `watched/emptied.go` only notes how each output begins when a set is first seen, and the restore refuses as it does after a rollback. Not saving such sets was the other choice. It would have stopped programs that do not pack again, which 0.6.0 ran rightly. A program that packs and empties between two listings is still not seen, since the kernel's events do not tell a truncation from a write: `test/e2e/watch/month-emptied-unseen.sh` is open.
+**What remains.** The launch that gives the proof may leave [an extra month in an archive](month-archived-twice.md). A program that reads its old month as it resumes, and fails for want of it, is not helped.
+
+**A month that is emptied in place.** A model that tested the fix packed with `gzip <hist >month.gz; : >hist`, and lost the month in silence: `test/e2e/watch/month-packed-and-emptied.sh`. A held descriptor keeps nothing of such a file, and a copy made when the set appears would lack the rows in the program's buffer. Nor can a relaunch show that an empty file was emptied again. So `watched/emptied.go` only notes how each output begins when a set is first seen, and the restore refuses as it does after a rollback. Not saving such sets was the other choice. It would have stopped programs that do not pack again, which 0.6.0 ran rightly. A program that packs and empties between two listings is [heard instead](month-emptied-unseen.md).

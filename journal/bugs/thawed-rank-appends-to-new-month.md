@@ -14,6 +14,6 @@ The first try froze the node one row later, and was right: the restore cut the n
 
 **The fix.** An old rank computes the same steps, so its row makes a label fall or repeat. In a launch that hides, a repeat in a file that is not hidden now ends the launch, as a fall does, and the next one hides that file. A repeat in a hidden file shows that the program writes such records itself, and turns the test off for that pattern.
 
-**What remains.** This notices the row, and does not prevent it. See [observing instead of guessing](../observing-users-files.md).
+**What remains.** This notices the row, and does not prevent it. A row that differs from the live one, as by a clock, is not noticed: `test/privileged/watch/thawed-rank-adds-its-own-row.sh` is open. To count every repeat was tried, and stopped right programs, as below. See [observing instead of guessing](../observing-users-files.md).
 
 **What the fix broke.** A model that tested it found that a program with two rows for each step was taken for an intruder at every launch that began its file: `test/e2e/watch/rows-of-one-step-taken-for-old-rank.sh`. No hidden file was there to show its habit. A repeat now counts only on evidence: a hidden file of the pattern has had records and no repeat, and the new record is a copy of the one before. Hidden files are read first.

@@ -12,4 +12,4 @@ Script: `test/privileged/watch/thawed-rank-renames-live-output.sh`. A model foun
 
 **The fix.** The watchers hear the name that a hidden output is given. If that name later has a plain file with later records, and no link to the hidden file is left, the link is put back and the job returns to its checkpoint.
 
-**What remains.** Once the launch has ended, or if it began the month itself, no second copy exists, and nothing keeps an old rank from the directory. See [observing instead of guessing](../observing-users-files.md).
+**What remains.** Once the launch has ended, or if it began the month itself, no second copy exists, and nothing keeps an old rank from the directory: `test/privileged/watch/thawed-rank-renames-after-relaunch.sh` is open. See [observing instead of guessing](../observing-users-files.md).
