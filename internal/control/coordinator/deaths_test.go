@@ -96,6 +96,19 @@ func TestMostVotersShowABlipInTwoRacks(t *testing.T) {
 	}
 }
 
+func TestANodeDoesNotComeAndGoForItsLeadersBlips(t *testing.T) {
+	for voter, sick := range map[string]int{"c1": 0, "c2": 1} {
+		s := inRacks(t)
+		s.c.SetVoters([]*pb.Voter{{Name: "a1"}, {Name: "b1"}, {Name: voter}})
+		for range 3 {
+			falter(s, "a2", "b1", "c1")
+			s.away(3)
+			s.pass(10 * time.Second)
+		}
+		require.Len(t, s.sick(), sick)
+	}
+}
+
 func TestNodesThatFalterApartShowNoBlip(t *testing.T) {
 	s := inRacks(t)
 	falter(s, "a2")

@@ -46,7 +46,7 @@ func (tr *Triage) NoteGreeting(first *pb.Up, now time.Time) {
 	}
 	// One that succeeds itself has been away, and the nodes are looking for any other leader first.
 	if tr.formerLeader = first.Failed; first.Failed != "" && first.Failed == first.Hello.ControlAddress {
-		tr.awayAt = now
+		tr.voters.last = now
 	}
 }
 
@@ -109,7 +109,7 @@ func (tr *Triage) worthWaiting(n *fleet.Node) time.Duration {
 	case c.ended:
 	case sickness.GetDomain():
 		return sickWait
-	case tr.term.Since(tr.awayAt) < blipWait:
+	case tr.mayHaveBeenAway():
 		return blipWait
 	}
 	return 0

@@ -184,7 +184,7 @@ func (tr *Triage) judgeOutages() {
 
 // awayByItself reports whether n has stayed away while most nodes were heard. If they are not, or the leader is sick, it is more likely the leader that is away.
 func (tr *Triage) awayByItself(n *fleet.Node) bool {
-	if self := tr.fleet.Self(); self != nil && tr.fleet.Sick(self) {
+	if self := tr.fleet.Self(); self != nil && tr.fleet.Sick(self) || tr.wasAway() {
 		return false
 	}
 	lag := tr.fleet.Pace().Lag
