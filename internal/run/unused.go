@@ -46,8 +46,13 @@ func sayUnused(s *site) {
 	typed := func(names ...string) []string { return typedBesides(s.Config, typedBesides(s.Config, names)) }
 	if s.isErrand() && !s.AsKeepers {
 		say(typedBesides(s.Config, errandFlags), "`kedge "+s.verb+"` is no run of the job")
-	} else if s.Notify == "" {
-		say(typed("notify-after"), "there is no --notify")
+	} else {
+		if s.Notify == "" {
+			say(typed("notify-after"), "there is no --notify")
+		}
+		if !s.Leg.IsSet() {
+			say(typed("first-leg"), "there is no --leg")
+		}
 	}
 	if s.agents == nil {
 		say(typed(slices.Concat(agentFlags, []string{"take-over"})...), "the job's agents are running already")
