@@ -1,5 +1,5 @@
 # A private Slurm of six nodes in three racks, and a job whose drain would take a minute and more, until `store_speeds_up`.
-need slurm slowfs
+need slowfs
 slow_store 0 1
 mkdir "$T/job"; cd "$T/job"; new_store
 # Each rank has 16 MiB that do not compress.

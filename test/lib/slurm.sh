@@ -1,4 +1,5 @@
 # A private Slurm, each of whose nodes has its own address, processes and $T/local. Needs root, and slurm-wlm munge iproute2 util-linux.
+[[ $wanted == *slurm* ]] || no_setup "name slurm in the script's first line, or it would rename this machine"
 export T SLURM_CONF=$T/slurm.conf
 
 # start_slurm NODES [GRACE]: a controller, and the nodes n0, n1 and so on, in racks of $RACK, or of two. MORE_CONF is added to slurm.conf.

@@ -2,7 +2,7 @@
 # A job shrinks to a few keepers as it stops. Then the node with its script dies, which is one of them.
 # Right (shrinking.md): the guards have moved to the other keepers, which drain the checkpoint and requeue the job.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc libfuse3-dev.
-. "$(dirname "$0")/../../lib/lib.sh" shrinking
+. "$(dirname "$0")/../../lib/lib.sh" slurm shrinking
 submit --nodes=6 --exclusive --wrap 'exec kedge run --shrink 3 --spares 1 --requeue -- srun ./stepper 1 2'
 within 120 job_said 'saved step 1' || no_setup "$(show_job)"
 scancel --batch --signal=USR1 "$J"

@@ -2,7 +2,7 @@
 # Four jobs finish while their store is slow: one whose script goes on, one with a step beside the model, and two at sites that refuse to shrink them.
 # Right (shrinking.md): each keeps all of its nodes, and its checkpoint becomes durable. The last three say why.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc libfuse3-dev.
-. "$(dirname "$0")/../../lib/lib.sh" shrinking
+. "$(dirname "$0")/../../lib/lib.sh" slurm shrinking
 touch go
 # ends STEP WORDS SCRIPT [CONDITION]: WORDS are what the job says once it has decided.
 ends() {

@@ -2,7 +2,7 @@
 # A chain's job has the whole machine, so its successor cannot start before it has stopped. Its store is slow.
 # Right (shrinking.md): it shrinks, and the successor resumes with all six nodes.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc libfuse3-dev.
-. "$(dirname "$0")/../../lib/lib.sh" shrinking
+. "$(dirname "$0")/../../lib/lib.sh" slurm shrinking
 submit --nodes=6 --exclusive --wrap 'echo "job $SLURM_JOB_ID has $SLURM_JOB_NUM_NODES nodes"; exec kedge run --chain --successors 1 --shrink 2 -- srun ./stepper 1 2'
 within 120 job_said 'saved step 1' || no_setup "$(show_job)"
 is_queued() { [ -n "$(squeue -h -t PENDING)" ]; }

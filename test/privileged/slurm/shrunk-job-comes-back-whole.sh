@@ -3,7 +3,7 @@
 # Right (shrinking.md): Slurm gets most nodes back during the drain, the checkpoint becomes durable, and the job is requeued with all six.
 # Its second allocation is the example's, which goes on after `kedge run`.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc libfuse3-dev.
-. "$(dirname "$0")/../../lib/lib.sh" shrinking
+. "$(dirname "$0")/../../lib/lib.sh" slurm shrinking
 cat >job.sh <<END
 #!/bin/bash
 [ -n "\$SLURM_RESTART_COUNT" ] || exec kedge run --spares 1 --requeue -- srun ./stepper 1 2
