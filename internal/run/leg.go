@@ -127,7 +127,10 @@ func (l *leg) end(ctx context.Context, r *runner, result *Result) {
 	if !l.IsSet() || result.Outcome != Finished {
 		return
 	}
-	if !l.place.Advances(result.Durable) {
+	if result.WentBack() {
+		result.Outcome = Stopped
+		result.Reason = fmt.Sprintf("the job reached the end of leg %v, but has since been taken back to step %d", l.Span, result.Durable.Step)
+	} else if !l.place.Advances(result.Durable) {
 		result.Outcome = GaveUp
 		result.Reason = fmt.Sprintf("the job exited with status 0, but leg %v has saved no step of its own. Give the model this leg's end, and have it take a checkpoint there", l.Span)
 	} else if err := l.record(ctx, r, result.Durable); errors.Is(err, errTakenBack) {

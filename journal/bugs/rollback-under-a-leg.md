@@ -9,3 +9,5 @@ Script: `test/e2e/workflow/rollback-under-a-leg.sh`. A model that recorded workf
 **Fix.** The same question is put to the store again before each relaunch, when the newest checkpoint goes back to before the leg's start, and before the leg is recorded. To ask only at the end would have left the wrong steps as the job's newest checkpoint.
 
 **Cost.** A leg's relaunch reads the store, and waits up to 10 s if that hangs.
+
+**A rollback as the leg ends.** The same model then rolled back to the middle of a leg, after its last checkpoint was durable and before `kedge run` had ended: `rollback-as-a-leg-ends.sh`. The leg was recorded as finished at that middle step. It now ends with 75, and the next try computes the rest.

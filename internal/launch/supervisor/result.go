@@ -126,7 +126,7 @@ func (r Result) shortfall() error {
 	switch {
 	case r.Durable.GetId() < r.last.GetId():
 		return errcode.New(errcode.Lost, "the job finished, but its last checkpoint, %d (step %d), was lost before it reached the store; run again to redo it", r.last.Id, r.last.Step)
-	case r.wentBack() && !r.lastKept:
+	case r.WentBack() && !r.lastKept:
 		return errcode.New(errcode.Lost, "the job finished, but was taken back to step %d before its last checkpoint, %d (step %d), reached the store; run again to go on from there",
 			r.Durable.Step, r.last.Id, r.last.Step)
 	case len(r.missed) > 0:
@@ -136,7 +136,7 @@ func (r Result) shortfall() error {
 	return nil
 }
 
-// wentBack reports whether the newest checkpoint does not go on from the job's last, as after a rollback.
-func (r Result) wentBack() bool {
+// WentBack reports whether the newest checkpoint does not go on from the job's last, as after a rollback.
+func (r Result) WentBack() bool {
 	return r.last != nil && r.Durable.GetId() > r.last.Id && (r.Durable.Parent < r.last.Id || r.Durable.Step < r.last.Step)
 }
