@@ -75,6 +75,19 @@ No test reached the refusal of a starting set that has lost a file any more, sin
 - None of the compared scripts now reaches `begunAnew`, or the refusal for an output and a set that were both brought, in `first.go`. Spares and `--start-from` come first, with right results.
 - One limit in the promises has grown. While the store is down, a checkpoint that is not yet durable may be left with one copy, if the store has all its files.
 
+## The last changes before 0.7.0
+
+Another model, which wrote none of these, judged them by reading. It ran neither the tests nor the planted bugs.
+
+| Change | Verdict |
+|---|---|
+| The simulation's `checkVerdicts` asks that a node has been dead for 2.5 s. | As strict for a node that was dead all along. It lets go only a death with no session that no leader could know of yet. A second kill does not start that time again. |
+| `rate-limit-delays-relaunch` counts each cancelled step once. | As strict. Another step's cancel would still lower the bound. |
+| The set-up of `watch-undrained-end-called-finished` bears a durable step 10. | As strict. It still refuses step 30, and the verdict is the same. |
+| The scripts of `ailing.sh`, and `model-bug-shrinks-job`, have `--heartbeat 4s`. | As strict. None of them kills or stops an agent. They no longer try an eviction at the default heartbeat. |
+| The recording rank's timed step cannot be preempted by Go. | As strict, but for one narrow case. If the step hangs in a write fault for good and a garbage collection begins, the goroutine that tells of stalls stops too. |
+| Thirteen watch scripts give `--output-series`. | As strict. The two about a file that only seems finished reach the same rules with the flag. |
+
 ## What was only skimmed
 
 The watch scripts that need Slurm, real models or an old release were read as diffs, and not compared by their coverage. So were the SCR and VeloC scripts, and all Go tests but those named above.

@@ -25,7 +25,7 @@ with `dlopen`, and each connection uses it if both ends have it, and Go's GCM ot
 
 OCB is no TLS cipher, so this means records of our own, which transfer.md had refused for a gain of 11%. With the cipher they take off another 40%. They are as small as could be: a length,
 a counter for a nonce, and a key for each direction from the TLS exporter. A connection is retired after 32,768 requests, 64 GiB, so no key is changed in flight. Nobody
-outside the project has reviewed them.
+outside the project has reviewed them. [A model has since](records-and-parsers.md), and has measured them against plain TLS again.
 
 ## The socket
 | Change, by itself | Slower VM | Faster VM |
