@@ -39,7 +39,8 @@ func (t *trial) openStore() {
 	t.placeStore()
 	if t.meet(); t.hosts.first && t.isKedge() {
 		// An earlier release refuses a store that this one has made. The earliest have no such command.
-		if complete(t.ctx, t.dir, t.kedge(), "init", t.store) != nil {
+		// It runs as the job's user, since it refuses another's key or directory.
+		if complete(t.ctx, t.dir, append(t.asUser(), t.kedge(), "init", t.store)...) != nil {
 			t.check(setup.InitAt(t.ctx, t.store))
 		}
 		if len(t.servers()) == 0 && t.dropsRoot() {
