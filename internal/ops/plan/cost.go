@@ -111,10 +111,10 @@ func (c Config) drainPeriod() float64 {
 }
 
 // A job waits for its worst node. Delays have a long tail, so the worst of n grows as a power of n. The powers are fitted
-// to virtual machines (journal/is-the-cost-flat.md), and no growth is claimed beyond the most that were run.
+// to virtual machines (journal/full-nodes-on-96-machines.md), and no growth is claimed beyond the most that were run.
 const (
-	beatPower = 0.5 // a beat's work is short, and one hold-up stretches it many times
-	savePower = 0.2 // a save's is long enough for hold-ups to even out
+	beatPower = 0.65 // a beat's work is short, and one hold-up stretches it many times
+	savePower = 0.2  // a save's is long enough for hold-ups to even out
 	mostNodes = 96
 )
 

@@ -7,16 +7,24 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// machines are a group of those in journal/is-the-cost-flat.md. The rates are doctor's medians on 8 cores, in MB/s.
+// machines are a group that ran the benchmark. The rates are doctor's medians on 8 cores, in MB/s.
 type machines struct {
 	count                                                        int
 	memory, pack, core, save, interrupt, network, disk, diskWork int64
 }
 
+// These are from journal/is-the-cost-flat.md.
 var (
 	four       = machines{4, 44000, 9900, 943, 757, 5500, 142, 1100, 132000}
 	twentyFour = machines{24, 45000, 11500, 1050, 1000, 6850, 239, 1350, 144500}
 	ninetySix  = machines{96, 48500, 11000, 1000, 904, 6100, 196, 1200, 135000}
+)
+
+// These are from journal/full-nodes-on-96-machines.md.
+var (
+	fullFour       = machines{4, 38800, 13500, 1370, 927, 5100, 189, 1700, 132000}
+	fullTwentyFour = machines{24, 41400, 15300, 1490, 1035, 5300, 208, 1880, 144000}
+	fullNinetySix  = machines{96, 42800, 15600, 1535, 1050, 5400, 208, 1660, 154000}
 )
 
 // Doctor was given a directory, so a core's rate for S3 is fitted too.
@@ -34,23 +42,42 @@ func (m machines) job(core AgentCore, barrier time.Duration) Config {
 	n.PackRate, n.SaveRate, n.InterruptRate, n.DiskWorkRate = seven(m.pack), seven(m.save), seven(m.interrupt), seven(m.diskWork)
 	n.StoreWorkRate, n.CoreRate, n.Barrier = 7*bucketWorkRate, m.core*1e6, barrier
 	c.Pause = c.CopyTime()
-	c.DurableWithin, n.Loan, n.IdlePercent = 0, 0, 0.2 // that build had no rests, loans or hushed agents
 	return c
 }
 
+const often, seldom = time.Millisecond, 20 * time.Millisecond
+
+func assertLoses(t *testing.T, c Config, percent float64) {
+	t.Helper()
+	cost := c.cost().total()
+	assert.InEpsilon(t, percent, 100*cost/(c.Interval.Seconds()+cost), 0.25, "%d nodes, %v core, %v, durable within %v", c.Nodes, c.AgentCore, c.Node.Barrier, c.DurableWithin)
+}
+
+// These are the means of the three rounds to which beatPower is fitted.
+func TestTheCostOfFullNodesIsWithinAQuarterOfReplayedRuns(t *testing.T) {
+	for _, run := range []struct {
+		Config
+		resting, running float64
+	}{
+		{fullFour.job(NoCore, often), 1.42, 1.87}, {fullTwentyFour.job(NoCore, often), 2.68, 3.98}, {fullNinetySix.job(NoCore, often), 5.92, 8.89},
+		{fullFour.job(NoCore, seldom), 1.19, 1.55}, {fullTwentyFour.job(NoCore, seldom), 1.99, 3.13}, {fullNinetySix.job(NoCore, seldom), 4.58, 6.98},
+	} {
+		assertLoses(t, run.Config, run.resting)
+		run.DurableWithin = 0
+		assertLoses(t, run.Config, run.running)
+	}
+}
+
 // The fit is to the first round, and these are the means of the next two. The journal has two more, which it misses.
-func TestTheCostIsWithinAQuarterOfReplayedRuns(t *testing.T) {
-	const often, seldom = time.Millisecond, 20 * time.Millisecond
+func TestTheCostWithAFreeCoreIsWithinAQuarterOfReplayedRuns(t *testing.T) {
 	for _, run := range []struct {
 		Config
 		lost float64
 	}{
-		{four.job(NoCore, often), 2.78}, {twentyFour.job(NoCore, often), 3.62}, {ninetySix.job(NoCore, often), 7.75},
-		{four.job(NoCore, seldom), 2.22}, {twentyFour.job(NoCore, seldom), 2.82}, {ninetySix.job(NoCore, seldom), 5.66},
 		{four.job(SpareCore, often), 0.168}, {ninetySix.job(SpareCore, often), 0.364},
 		{four.job(SpareCore, seldom), 0.12}, {twentyFour.job(SpareCore, seldom), 0.13},
 	} {
-		cost := run.cost().total()
-		assert.InEpsilon(t, run.lost, 100*cost/(run.Interval.Seconds()+cost), 0.25, "%d nodes, %v core, %v", run.Nodes, run.AgentCore, run.Node.Barrier)
+		run.Node.Loan = 0 // that build had none
+		assertLoses(t, run.Config, run.lost)
 	}
 }
