@@ -98,6 +98,7 @@ Ranks need no launcher and no shared files. To relaunch, start them all with a n
 	flags.BoolVar(&config.Even, "even", false, "give every shard the mean size")
 	flags.BoolVar(&config.Smooth, "smooth", false, "hold state of which two thirds compress, in place of noise")
 	flags.Int64Var(&config.Steps, "steps", -1, "steps to take in this run; 0 only restores, and -1 never ends")
+	flags.Int64Var(&config.LastStep, "last-step", 0, "end after this step, however often the job is relaunched")
 	flags.DurationVar(&config.Pace, "pace", time.Second, "time between checkpoints")
 	flags.BoolVar(&config.Lockstep, "lockstep", false, "also wait for each checkpoint's outcome")
 	flags.Int64Var(&config.PinEvery, "pin-every", 0, "pin each checkpoint whose step is a multiple of this")

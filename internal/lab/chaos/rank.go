@@ -30,6 +30,7 @@ type Rank struct {
 	Even         bool          // every shard has that size
 	Smooth       bool          // most of the state compresses
 	Steps        int64         // to take in this run; negative for no end
+	LastStep     int64         // if not 0, no run goes beyond it
 	Pace         time.Duration // between checkpoints
 	Lockstep     bool          // each checkpoint also waits for the last one's outcome
 	PinEvery     int64         // steps; 0 for never
@@ -150,6 +151,9 @@ func (r *recordingRank) live() (err error) {
 	end := from.Step + 1 + r.Steps
 	if r.Steps < 0 {
 		end = math.MaxInt64
+	}
+	if r.LastStep > 0 {
+		end = min(end, max(r.LastStep, from.Step)+1)
 	}
 	if err := run(from.Step+1, end); err != nil {
 		return err
