@@ -157,7 +157,11 @@ func (c *Console) fill(ctx context.Context, to *Console, source *pb.Ledger, chos
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be the archive: %w", to.Store, err)
 	}
-	if entry.GetFloor() == 0 { // a branch may start from a checkpoint that its user has named
+	isOther := func(d *pb.DurableEntry) bool {
+		return !d.PassedOver && !slices.ContainsFunc(chosen, func(k *stored.Checkpoint) bool { return k.Info.Id == d.Id })
+	}
+	// A branch may start from a checkpoint that its user has named. What this command has copied before makes no difference to that.
+	if !slices.ContainsFunc(entry.GetDurable(), isOther) {
 		archive.Chosen = byID
 	}
 	var records []*pb.Record
