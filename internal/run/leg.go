@@ -84,6 +84,9 @@ func (l *leg) confirm(ctx context.Context, c *Config) (*Result, error) {
 	return &Result{Outcome: Finished, Reason: fmt.Sprintf("NOTHING WAS RUN: leg %v has already finished, at step %d", l.Span, l.place.Last.Step)}, nil
 }
 
+// isFirst is true of a leg whose steps cannot be set against those of one before it. The store's checkpoints may be a spin-up's, so its model must at least run.
+func (l *leg) isFirst() bool { return l.IsSet() && l.place.Last == nil }
+
 // allows refuses to fall back into an earlier leg, whose steps this one's command would compute with the wrong input.
 func (l *leg) allows(rollback *pb.Command) error {
 	if rollback.Verb == pb.Command_ROLLBACK && rollback.Id < l.place.Last.GetId() {

@@ -133,6 +133,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		config.Unfinished, config.Reached = config.Interrupted && !before.Closed, before.Reached
 		config.Rhythm = inheritedSilence(before.Rhythm, rhythmsCommand(&r.Config), config.Unfinished || r.Leg.IsSet())
 	}
+	config.Unfinished = config.Unfinished || r.leg.isFirst()
 	s := supervisor.New(config, r.site.shape, r.name, strays, time.Now())
 	result, err := r.supervise(ctx, s)
 	// Slurm holds a step back while the controller is busy, or one of its nodes does not respond. The next allocation may do better.
