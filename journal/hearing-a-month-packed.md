@@ -22,4 +22,6 @@ None of those was built. The kernel merges a process's events on one file, which
 ## Limits
 - A node dates a read by the set's files that it has heard being made. A packer on a node that writes no part of the set, or outside the job, is noticed only if a listing falls between the set and the emptying.
 - If one process packs two months while its watcher is frozen throughout, the kernel merges the two reads into the first.
-- A viewer on the job's own nodes can make the restore ask, if the output's first record comes after the set.
+- A viewer on the job's own nodes can make the restore ask, if the output's first record comes after the set. So can the job's own `tail` of a new month, if the old one was emptied just before the set.
+
+A model that had not written the change tried 60 cases, with ten packers such as `tar`, `cp` and a mapping. None lost a month.

@@ -38,6 +38,8 @@ I expected many scripts to depend on their number of launches. With the count of
 
 The count at first cleared no small file. Kedge read its private pages through a pipe, and those 16 bytes outweighed a seed of six. It now uses a socket, which the kernel does not count.
 
+`kedge run` at first took the mask off the wrong file, so a right program whose rows all came after `kedge_close` failed at its end. My script had only a rewriter there. A model found that, as a tester.
+
 The old trial opened the file by its public name with `O_NOFOLLOW`, which fails once the file is [shielded](../client/c/outputs/shield.c). That was found by reading.
 
 ## What it gives up

@@ -232,13 +232,13 @@ void kdg_claim_outputs_at_last(kedge_t *k) {
   if (k->outputs->survey && kdg_await_idle(k->outputs->survey->io_thread, kdg_after(k->max_stall))) kdg_claim_outputs(k);
 }
 
-/* A I/O thread that is stuck leaves when it can. Until then, each name is a link to its file, so that is a failure unless all have been withdrawn. */
 static bool has_feed_in_doubt(kedge_t *k) {
   FOR_OUTPUTS(o, k)
     if (kdg_is_in_doubt(&o->run_file->feed)) return true;
   return false;
 }
 
+/* An I/O thread that is stuck leaves when it can. Until then, each name is a link to its file, so that is a failure unless all have been withdrawn. */
 int kdg_leave_outputs(kedge_t *k) {
   struct survey *s = k->outputs->survey;
   kdg_dismiss_wards(k);

@@ -1,5 +1,5 @@
 #!/bin/bash
-# As thawed-rank-appends-to-new-month.sh, but each row has its process's ID, so the old rank's row is no copy of the live one's.
+# As thawed-rank-appends-to-new-month.sh, but each row has its launch's number, so the old rank's row is no copy of the live one's.
 # Wrong: the job ends with 0, and the new month has that step twice.
 # Right (promises 9 and 14): each row once, and status 0. With CONTROL=1 the node never thaws.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
@@ -21,7 +21,7 @@ for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
     is_old_rank = (os.environ["KEDGE_LAUNCH"], step) == ("1", 16)
     if is_old_rank: pause("../at-16", "../at-17")
     try:
-        with open(f"hist.{step // 16}.txt", "a") as f: print(step, os.getpid(), file=f)
+        with open(f"hist.{step // 16}.txt", "a") as f: print(step, os.environ["KEDGE_LAUNCH"], file=f)
     finally:
         if is_old_rank: pause("../written", "../never")
     if step % 5 == 0:
