@@ -99,3 +99,7 @@ These are three seeds of `kedge bench campaign --schedule hard --data global_oce
 **The gain is not that of evictions alone.** Every other change between those commits is in it, and about five of its eleven points come from starting agents. The slow node's 2.5 points also rest on the change to the model: before, it had no cause that could be seen, and no build would have found it. The model has no blocks, so `--sizes` played no part, and the loss of more nodes than spares still costs an allocation.
 
 The target of half of 0.6.0's 76% is missed. Spares are 12 points of the loss, and delays that cannot be scaled about 20.
+
+## No checkpoint to restore
+
+A job that had lost all of its checkpoints failed at each launch, and the node whose rank heard so first was evicted. A crash is now put down to no node while the job has saved and the leader has nothing to restore. A leader that is still gathering its nodes is not believed in that.

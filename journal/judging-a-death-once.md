@@ -43,6 +43,8 @@ Deep queues delay new connections too. So hails have a leeway of their own, by t
 - The first hail took the end of its own session for a late answer. Two dead racks would so have raised the leeway for all. Reading found that.
 - The simulation's new check failed on 2 seeds of 100. We first blamed the rule, which dated the time for a new dial from an older absence, and mended that. The seeds still failed: the check had counted sessions that the leader never admitted.
 - In 1,000 further seeds, two beside a lossy rack had a dead node awaited for 15 s. The simulated peers went on hearing a dead node's soundings. We first allowed 31 s in such worlds, and a model that checked the change refused it as weaker. The peers now hear no dead node, and the limit stands.
+- Seed 157 beside a lossy rack failed, since a node that had lived behind a partition was killed 50 ms before the check. The check now also gives the leader 2.5 s from the death itself, which is how old the peers' word can be. A model that had not written this confirmed it.
+- A leader's own blip could still [cost a healthy node its ranks](bugs/leaders-blip-evicts-healthy.md#it-came-back).
 - The first runs at 2,048 agents showed no gain. That machine had no `nft`, so the nodes were only frozen. The script now requires it.
 
 ## No living node is evicted
