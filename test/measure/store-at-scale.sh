@@ -3,10 +3,12 @@
 # every byte. It gives each start's time and requests, and the share of the store's rate that the drain and the restore get.
 #
 #   NODES    agents in racks of 32, each with one rank: 256. Allow a core for every 64.
+#            All nodes share one disk, so the ranks call 10 ms apart. With 2,048 nodes and disks, set KIB=512.
 #   KIB      the mean size of a shard, which does not compress: 2048
 #   MB       the store's rate, in MB/s: by default what moves the checkpoint in about 35 s
 #   LATENCY  of each of its operations: 50ms
 #   KNEE     transfers at once above which it slows down: 64
+#   DISKLESS if set, the nodes have no disks
 #   KEEP     a directory that gets the logs, and a trace of the store's counters
 # shellcheck disable=SC1091,SC2154 # like the script tests, it has their library and a directory of its own
 . "$(dirname "$0")/../lib/lib.sh" local
@@ -26,7 +28,8 @@ allocate() {
   [ -n "$(ls store)" ] || new_store
   local before start=$EPOCHREALTIME
   before=$(counter operations)
-  cluster up --nodes "$nodes" --racks $((nodes / 32)) --store-at "$S" --memory $((4 * kib + 65536))KiB --restore-wait 1m
+  # One thread to run on keeps 2,048 agents and their ranks within the usual 32,768 process IDs.
+  GOMAXPROCS=1 cluster up --nodes "$nodes" --racks $((nodes / 32)) --store-at "$S" --memory $((4 * kib + 65536))KiB --restore-wait 1m ${DISKLESS:+--diskless}
   awk "BEGIN { printf \"$1 start: %.1f s, %.1f requests a node\n\", $EPOCHREALTIME - $start, ($(counter operations) - $before) / $nodes }" | tee -a figures.log
   [ -z "${KEEP:-}" ] || while echo "$EPOCHREALTIME $("$K" store counters "$S")" && [ -e "/proc/$server" ]; do sleep 1; done >"$1-counters.log" 2>&1 &
 }
