@@ -23,6 +23,8 @@ type leg struct {
 	legs.Request
 	place legs.Place
 	seen  uint64 // the newest checkpoint in the last status
+	// furthest is the latest step that the job has stood at since this try's first launch. The leg cannot end before it.
+	furthest int64
 }
 
 // checkLeg drops the leg of an errand, and that of a rehearsal, whose store lacks the earlier ones.
@@ -97,11 +99,14 @@ func (l *leg) allows(rollback *pb.Command) error {
 
 // heed ends a leg whose job has been taken back to before its start, by whatever means. It asks the store before each relaunch,
 // and when the newest checkpoint looks too early. A store that does not answer holds nothing up, since record asks again.
-func (l *leg) heed(ctx context.Context, storeURL string, status *pb.Status, relaunches bool) error {
+func (l *leg) heed(ctx context.Context, storeURL string, status *pb.Status, launches int, isLaunching bool) error {
+	newest, relaunches := facts.Newest(status), isLaunching && launches > 1
+	if launches > 0 {
+		l.furthest = max(l.furthest, newest.GetStep())
+	}
 	if l.place.Last == nil || status == nil {
 		return nil
 	}
-	newest := facts.Newest(status)
 	wentBack := newest.GetId() != l.seen && (newest == nil || newest.Step < l.place.Last.Step)
 	if l.seen = newest.GetId(); !wentBack && !relaunches {
 		return nil
@@ -130,7 +135,7 @@ func (l *leg) end(ctx context.Context, r *runner, result *Result) {
 	if !l.IsSet() || result.Outcome != Finished {
 		return
 	}
-	if result.WentBack() {
+	if result.WentBack() || result.Durable != nil && result.Durable.Step < l.furthest {
 		result.Outcome = Stopped
 		result.Reason = fmt.Sprintf("the job reached the end of leg %v, but has since been taken back to step %d", l.Span, result.Durable.Step)
 	} else if !l.place.Advances(result.Durable) {

@@ -266,7 +266,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			return Result{}, err
 		}
 		d := s.Decide(o)
-		if err := r.leg.heed(ctx, r.Store, o.Status, d.Launch != nil && d.Launch.Number > 1); err != nil {
+		if err := r.leg.heed(ctx, r.Store, o.Status, s.History().Launches, d.Launch != nil); err != nil {
 			return Result{}, err
 		}
 		r.site.reserve.order(ctx, o, d.Shortage, &background)

@@ -10,6 +10,6 @@ Script: `test/e2e/workflow/rollback-under-a-leg.sh`. A model that recorded workf
 
 **Cost.** A leg's relaunch reads the store, and waits up to 10 s if that hangs.
 
-**A rollback as the leg ends.** The same model then rolled back to the middle of a leg, after its last checkpoint was durable and before `kedge run` had ended: `rollback-as-a-leg-ends.sh`. The leg was recorded as finished at that middle step. It now ends with 75, and the next try computes the rest.
+**A rollback as the leg ends.** The same model then rolled back to the middle of a leg, after its last checkpoint was durable and before `kedge run` had ended: `rollback-as-a-leg-ends.sh`. The leg was recorded as finished at that middle step. It now ends with 75, and the next try computes the rest. The first fix missed a retry that only restores and closes, `rollback-as-a-retry-ends.sh`. So a leg also cannot end before a step that the job has stood at in that try.
 
 **A first leg after a spin-up.** With no leg before it, any checkpoint passed for its work, so a script that hid its model's failure to start finished the leg: `first-leg-after-spin-up.sh`. Such a leg now begins as an unfinished job, whose model must restore or save. To ask for a newer checkpoint would refuse for ever the retry of a leg that had finished and was not recorded.
