@@ -362,7 +362,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [1,000 coupled nodes, with default settings](a-thousand-coupled-nodes.md) | Record |
 | [Where the time goes with 2,048 agents](where-the-time-goes.md) | Record |
 | [Runtime lost on 2 to 96 machines, and a model of it](runtime-lost-on-many-machines.md) | Record |
-| [Is the cost flat?](is-the-cost-flat.md) | Record |
+| [Is the cost flat?](is-the-cost-flat.md) | Record. The plan has been refitted: [full-nodes-on-96-machines](full-nodes-on-96-machines.md). |
 | [Full nodes on 96 machines](full-nodes-on-96-machines.md) | Record |
 | [1,000 nodes with nobody watching](a-thousand-nodes-unattended.md) | Record |
 
