@@ -63,7 +63,7 @@ Each run had one or two workers for 20 s to 8 minutes, which is shallow. The tar
 | Watched patterns and marks, on any output | `FuzzMarks` | 214,000 |
 | A chain's states, stored blame, launchers' messages, patterns of `--output` | Go's fuzzer | 23,000 to 131,000 each |
 | Requests for memos and their replies, on loopback | Go's fuzzer | 3,500 |
-| Legs, notices, leases, manifests and logs, of a job and of its archive | Damaged, or changed in one field and sealed again; then `list`, `status`, `archive` and `run --leg` | 239 files |
+| Legs, notices, leases, manifests and logs, of a job and of its archive | Damaged, or changed in one field and sealed again; then `list`, `status`, `archive` and `run --leg` | 418 files |
 | Shapes, memos, build IDs, stamps and rows, in the C library | A random loop under ASan and UBSan | 2.1 million |
 | The notes and attributes beside outputs | Changed between two runs of a model under ASan, whose rows were then compared | 130 jobs |
 | Mounts with spaces, line ends, backslashes and no source | Real mounts | 500 |
@@ -80,6 +80,16 @@ These were left:
 - A memo whose sum is right and whose lengths are wrong crashes its rank. Damage cannot make one, but a library with another layout could. So a release that changes the layout must change the sum's seed too.
 - With no launcher, `--sizes 1,1048576` means a million ranks on this machine. `kedge run` tried that, and crashed under a limit of 4 GB.
 - A directory in place of a manifest or the notice is waited for like a store that is away, and the log says why. So is an output whose attribute `user.kedge.epoch` has more than 72 bytes.
+- One `kedge run` on the first 239 stored files had to be killed after 27 s, and its case was not logged. None had in 179 more, which left out the directories.
 - `kedge plan` took over 15 s on this machine with a state of 1 MB, a million kept checkpoints, or 11 years of work.
 
 The new messages between agents and their leader were not fuzzed, nor were the notes of SCR and VeloC. The reader of PBS's answers has not changed since 0.6.0, and was only read.
+
+## Trying to break the last fixes for outputs
+
+Models in gfortran, C++ and Python opened their file of `--output` after the restore in 24 ways, nine of which write from its start. They had equal rows or not, read their table or not, and were killed at a few chosen steps. Some wrote after `kedge_close`, or on a mount with no access times. Each result was compared with an unbroken run's.
+
+The first build of [the proof of an append](proving-an-append.md) failed a right appender whose new rows came only after its close: `kedge run` unmasked the wrong file. With that mended, 274 jobs ran, 41 of them with three ranks, and none was wrong.
+The 15 that were refused wrote from the file's start after their close. Three such programs were refused before the fix too. A stop at the time limit and a lost node were not tried.
+
+Sixty watched jobs [packed a month](hearing-a-month-packed.md) in ten ways, and none lost a row. A model that empties its month before the set, and reads the new one just after it, is now asked needlessly. The build before did not ask it.
