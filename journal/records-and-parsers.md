@@ -87,7 +87,7 @@ The new messages between agents and their leader were not fuzzed, nor were the n
 
 ## Trying to break the last fixes for outputs
 
-Models in gfortran, C++ and Python opened their file of `--output` after the restore in 24 ways, nine of which write from its start. They had equal rows or not, read their table or not, and were killed at a few chosen steps. Some wrote after `kedge_close`, or on a mount with no access times. Each result was compared with an unbroken run's.
+Models in gfortran, C++ and Python opened their file of `--output` after the restore in 24 ways, ten of which write from its start. They had equal rows or not, read their table or not, and were killed at a few chosen steps. Some wrote after `kedge_close`, or on a mount with no access times. Each result was compared with an unbroken run's.
 
 The first build of [the proof of an append](proving-an-append.md) failed a right appender whose new rows came only after its close: `kedge run` unmasked the wrong file. With that mended, 274 jobs ran, 41 of them with three ranks, and none was wrong.
 The 15 that were refused wrote from the file's start after their close. Three such programs were refused before the fix too. A stop at the time limit and a lost node were not tried.
