@@ -307,6 +307,21 @@ func TestAJobWithNoCheckpointLeftEvictsNoNode(t *testing.T) {
 	})
 }
 
+func TestACommandThatEndsFirstDoesNotClearANodeWhoseRankDiedBefore(t *testing.T) {
+	w := newWard(1, 3, nil)
+	w.s.layout.PerRank = true
+	for _, named := range []int{0, 1} {
+		for slot, n := range w.working() {
+			died := w.now.Add(time.Duration(min(slot, 1)) * time.Second)
+			n.Endings.Failures = []*pb.Endings_Failure{{Serial: n.Endings.Opened, Run: w.plan.Run, Ranks: 1, DiedNs: died.UnixNano()}}
+		}
+		w.end()
+		w.look(&Exit{Failure: "a rank ended with exit status 1", Code: 1, Origin: Origin{Rank: &named}})
+		w.run(illness{}, w.age()+time.Minute)
+	}
+	require.Equal(t, []string{"n0"}, w.named("evict"))
+}
+
 func TestUnevenWorkEvictsNoNode(t *testing.T) {
 	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
 		season := func(w *ward, s int) bool { return s == slot && (w.age()+from)/(2*time.Hour)%2 == 0 }

@@ -22,6 +22,10 @@ func (e evidence) crash(exit Exit) blame.Failure {
 		f.General = true // every restore fails, and some rank has to be the first to hear that
 	} else if named := e.layout.nodesOf(exit.Origin, e.last); len(named) > 0 {
 		f.Suspects = named
+		// With a command for each rank, it knows only which command ended first. Agents that saw earlier deaths elsewhere may be right.
+		if first := e.firstBereaved(); e.layout.PerRank && !e.layout.watched && !slices.Contains(first, named[0]) {
+			f.Suspects = append(named, first...)
+		}
 	} else if !e.layout.watched {
 		f.Suspects = e.firstBereaved()
 	}
