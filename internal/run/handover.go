@@ -129,7 +129,7 @@ func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
 	var g supervisor.Glimpse
 	for enquired := (time.Time{}); ; {
 		var err error
-		if g.Status, err = r.poller.status(ctx); r.site.agents.gone() && len(r.signalsSoFar()) == 0 {
+		if g.Status, err = r.poller.status(ctx); r.site.agents.gone() && len(r.signalsSoFar()) == 0 && !lobby.ExpectsAgentsToEnd() {
 			return nil, r.site.agents.explain(err)
 		}
 		r.site.agents.revive(facts.Own(g.Status, r.site.allocation), time.Now())

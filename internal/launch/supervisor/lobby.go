@@ -80,6 +80,10 @@ func (l *Lobby) FollowKeepers() { l.fromKeepers = true }
 // From returns the allocation that has the job, if that is known.
 func (l *Lobby) From() string { return l.from }
 
+// ExpectsAgentsToEnd reports whether keepers may have given the job away and taken it back. They then let this allocation's agents go, and
+// wait for it to ask again with new ones.
+func (l *Lobby) ExpectsAgentsToEnd() bool { return l.fromKeepers && !l.asked.IsZero() }
+
 // Doubts returns the allocation that had the job, if it has neither answered with this status nor handed the job over.
 func (l *Lobby) Doubts(status *pb.Status) string {
 	if status == nil || facts.HeldBy(status, l.shape.Allocation) && (!facts.Donates(status, l.from) || status.Handover.Unasked) {
