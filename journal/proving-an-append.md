@@ -42,5 +42,8 @@ The count at first cleared no small file. Kedge read its private pages through a
 
 The old trial opened the file by its public name with `O_NOFOLLOW`, which fails once the file is [shielded](../client/c/outputs/shield.c). That was found by reading.
 
+## An independent trial
+A model that had not written the change ran 274 jobs of gfortran, C++ and Python, with 24 habits, and compared each with an unbroken run. None was wrong, and every one that appends was right. Fifteen that write from the file's start only after `kedge_close` were refused, with their rows in a cut. It did not try a trial that meets a time limit or a lost node.
+
 ## What it gives up
 A Fortran model that appends, and writes more in one interval than its output holds, now loses one interval at its first resume, whatever its rows are. `touch NAME.kedge-appends` avoids that.
