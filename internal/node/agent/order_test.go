@@ -62,3 +62,25 @@ func TestRequiredCallsRunNoFurtherAheadThanTheDiskHolds(t *testing.T) {
 	n.sealed(t, 2)
 	<-second
 }
+
+// The leader lets a required call wait for a drain only if it hears of a refusal after that call.
+func TestARequiredCallsRefusalIsReportedRightAfterASkip(t *testing.T) {
+	n := newSite(t).start("a", func(c *Config) {
+		c.Disk = sizing.Of(sizing.Job{State: tier.Round(shardBytes), Ranks: 1, Keep: c.Keep, Copies: c.Copies}).Disk
+	})
+	k := n.open(t, "run", 0, 1)
+	seq := uint64(1)
+	for ; n.Report().Usage.OwnRefusals == 0; seq++ {
+		require.Less(t, seq, uint64(100), "the disk does not fill")
+		result := &pb.Outcome{Seq: seq, Skip: &pb.Skip{Cause: "disk"}}
+		if c, err := k.Begin(timeout(t), request(seq, shardBytes)); err == nil {
+			fill(c, state(seq, shardBytes))
+			n.sealed(t, seq)
+			result = &pb.Outcome{Seq: seq, Step: 10 * int64(seq), Id: seq}
+		}
+		n.Obey(&pb.Orders{Runs: outcome("run", result)})
+	}
+	before := n.Report().Usage.OwnRefusals
+	n.beginRequired(t, k, seq)
+	n.until(t, "its refusal", func(r *pb.Report) bool { return r.Usage.OwnRefusals > before })
+}

@@ -315,7 +315,11 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (c snapshot.
 		at.awaitDebt(ctx)
 	}
 	if request.Required {
-		_ = host.Await(ctx, admitted)
+		for done := false; !done; {
+			if host.AwaitFor(ctx, roomRetry, func() bool { done = admitted(); return done }) != nil {
+				break
+			}
+		}
 	} else {
 		_ = host.AwaitFor(ctx, roomGrace, admitted)
 		if c == nil && host.held.CanMakeRoom(full) {

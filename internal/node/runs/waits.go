@@ -12,6 +12,10 @@ const (
 	allocationGrace = 400 * time.Millisecond
 )
 
+// roomRetry is how often a required call asks for room again. The leader lets it wait for a drain only on
+// a fresh refusal, and one may go uncounted: it follows another too soon, or comes as a copy is leaving.
+const roomRetry = time.Second
+
 // Waits around a restore. They only order work, so no result depends on them.
 const (
 	// probeGrace is how long after a rank has protected its regions it is expected to probe.
