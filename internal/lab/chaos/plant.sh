@@ -87,6 +87,6 @@ plant good-node-blamed bad-node "no blame for the program" internal/launch/blame
 plant sick-rack-kept grey-loss-5 "the job stayed" internal/launch/supervisor/sick.go 's/if len(groups) == 0 {/if true {/'
 plant sick-rack-replaced-one-by-one grey-loss-5-large-rack "relaunches for the sickness" internal/launch/supervisor/sick.go 's/append(names, group...)/append(names, group[:min(1, len(group))]...)/'
 plant keepers-release-at-once keeper-job 16 internal/control/coordinator/handover/donors.go 's/if h.atStake(k) && h.unsettled/if !h.fleet.Keepers.Only() \&\& h.atStake(k) \&\& h.unsettled/'
-plant cache-unread third-wiped "a restore that reads only" internal/node/restore/cache.go 's/if len(o.Refs) == 0 || /if true || /'
+plant cache-unread third-power-cut "a restore that reads only" internal/node/restore/cache.go 's/if len(o.Refs) == 0 || /if true || /'
 plant keepers-hold-one-copy shrink "(1|await a drain:)" "internal/control/coordinator/keepers/shrink.go internal/control/coordinator/keepers/gather.go" 's/!ke.copies.RedundantWith(b, nil, false)/len(ke.copies.OwnHolders(b)) == 0/; s/!cover.Suffices()/cover.Racks() == 0 \&\& !slices.ContainsFunc(ke.fetches(), func(t *tasks.Task) bool { return t.Bundle() == b })/'
 exit $missed

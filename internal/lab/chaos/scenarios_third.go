@@ -76,13 +76,18 @@ func total(t *pb.TierBytes) int64 { return t.GetMemory() + t.GetDisk() + t.GetPe
 
 // thirdWithDisks falls back with caches that are whole, and then with damaged ones while the nodes come back.
 func thirdWithDisks(r *runner) {
-	third := awaitFallBack(r)
-	r.kill(third...)
-	r.restored()
-	readOnlyTheLost(r, len(third))
-	r.heal()
+	// A late node gets a further partner, so a newer checkpoint may outlast the loss.
+	for round, fellBack := 1, false; !fellBack; round++ {
+		r.expect(round <= 5, "a fall-back", "none")
+		third := awaitFallBack(r)
+		saved := r.job.now().saved
+		r.kill(third...)
+		fellBack = r.restored().from.Step+2 <= saved.Step
+		readOnlyTheLost(r, len(third))
+		r.heal()
+	}
 
-	third = awaitFallBack(r)
+	third := awaitFallBack(r)
 	r.kill(third...)
 	cached, err := filepath.Glob(filepath.Join(r.Dir, "node*", "*", "bundles", "*.cached"))
 	r.must(err)
