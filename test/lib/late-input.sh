@@ -1,7 +1,7 @@
 # For a watched job whose script, model.sh, brings the set spin-up/r.LABEL in during its first launch.
 need run
 
-# A model calls this after it has written a set, so that a rehearsal's kills come at known places.
+# A model calls this with the step of each set that it has written, so that a rehearsal's kills come at known places.
 cat >await-last <<'M'
 [ $(($1 - 10)) = "$KEDGE_RESTORED_STEP" ] || exec "$AWAIT_STEP" $(($1 - 10))
 M

@@ -12,7 +12,7 @@ from=$(ls | sed -n 's/^r\.//p' | sort -n | tail -n 1) state=1000
 [ -z "$from" ] || state=$(cat r.$from)
 for step in $(seq $((from + 10)) 10 $((from / 100 * 100 + 50))); do
   state=$((state + 10)); echo "$step $state" >>log; echo $state >r.$step
-  sh await-last $step "${from:-0}"
+  sh await-last $step
 done
 M
 control || late_input_is_exposed --output 'log={step} '
