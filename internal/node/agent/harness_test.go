@@ -58,7 +58,7 @@ func (s *site) start(name string, changes ...func(*Config)) *node {
 	c.Name, c.Domain, c.Memory, c.Allocation = name, "rack-"+name, 256<<20, "one"
 	c.Log = slog.New(slog.DiscardHandler)
 	if t, ok := s.t.(*testing.T); ok {
-		c.Log = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name)
+		c.Log = testLog(t).With("node", name)
 	}
 	for _, change := range changes {
 		change(&c)

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -20,7 +19,7 @@ import (
 func testConfig(t *testing.T) Config {
 	c, dir := Defaults(), t.TempDir()
 	c.Store, c.Dir, c.Socket = filepath.Join(dir, "store"), filepath.Join(dir, "disk"), filepath.Join(dir, "socket")
-	c.Domain, c.Listen, c.Log = "rack", "127.0.0.1:0", slog.New(slog.NewTextHandler(t.Output(), nil))
+	c.Domain, c.Listen, c.Log = "rack", "127.0.0.1:0", testLog(t)
 	require.NoError(t, setup.InitAt(t.Context(), c.Store))
 	return c
 }
