@@ -108,13 +108,12 @@ func (k socketKeeper) Accept() (net.Conn, error) {
 	return conn, nil
 }
 
-// deafen has the kernel drop all that comes for a socket.
+// deafen has the kernel drop all that comes for a socket, by asking for a time to live that no packet has. Some kernels let only root attach a filter.
 func deafen(t *testing.T, socket syscall.Conn) {
 	raw, err := socket.SyscallConn()
 	require.NoError(t, err)
-	drop := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	require.NoError(t, raw.Control(func(fd uintptr) {
-		require.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &drop))
+		require.NoError(t, unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MINTTL, 255))
 	}))
 }
 
