@@ -103,3 +103,7 @@ The target of half of 0.6.0's 76% is missed. Spares are 12 points of the loss, a
 ## No checkpoint to restore
 
 A job that had lost all of its checkpoints failed at each launch, and the node whose rank heard so first was evicted. A crash is now put down to no node while the job has saved and the leader has nothing to restore. A leader that is still gathering its nodes is not believed in that.
+
+## A command that ends first
+
+With `--shell` and a command for each rank, on an overloaded machine, a good node was evicted, and the bad one only at the eighth crash. Its peers noticed the death, and one of their shells ended sooner. If the agents saw deaths elsewhere over 25 ms before, those nodes now stay suspects. The command's node still comes first, since an agent can wake late. So a good node whose command ends first twice running can still be put on trial. The fix has a unit test, and that run was not repeated.

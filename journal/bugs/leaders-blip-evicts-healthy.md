@@ -25,9 +25,9 @@ Our first guess was that the quicker verdicts had brought this about. The hail d
 
 **Fix.** The leader counts the nodes that *falter*, in `triage/blips.go`: their host leaves a hail unanswered for longer than usual, their living agent hangs up, or their session ends. If most voters falter within a second, the leader was away. It then waits 9 s for any node, and counts no absence against one. Three domains are enough for the wait, but are no excuse, since they may be a row that flaps.
 
-| Runs in which a healthy node lost its ranks, at a load of 100 to 600 on 32 cores | Before | After |
+| Runs in which a healthy node lost its ranks, at a load of 50 to 600 on 32 cores | Before | After |
 |---|---|---|
-| The script | 0 of 24 | 0 of 18 |
+| The script; in 15 later runs the link returned nearer to that moment | 0 of 24 | 0 of 25 |
 | One blip, after which the path to one rack returns 0.8 s later than the rest | 7 of 12 | 0 of 16 |
 | Three blips in a cluster of three racks | 5 of 12 | 0 of 19 |
 
