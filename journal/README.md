@@ -316,6 +316,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Random states through the whole data path](random-states.md) | Stands |
 | [Filing the script tests by subject](test-layout.md) | Stands |
 | [Making the scripts steady](steady-tests.md) | Stands |
+| [Tests that failed now and then after 0.6.0](flakes-after-0.6.0.md) | Stands |
 | [`make test` for an ordinary user](make-test-without-root.md) | Stands |
 | [What the tests found on an overloaded machine](testing.md) | Record |
 | [Open MPI sometimes crashed the Slurm tests' programs at their start](mpi-crash-at-start.md) | Record |

@@ -20,7 +20,7 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - Above 32,768 ranks on nodes of mixed sizes, Slurm may place a script's steps differently if their `-c` differs, and so part ranks from their `kedge files` directories. The manual says so, and nothing refuses it.
 - On Slurm 25.05, the plain `srun` of `TestSrunWithNodesInAScript` landed on the dead node, and the test failed.
 - After the change to one beat, a recorder saw six pauses of 0.36 to 0.48 s on a machine with a load of up to 137, and none before it. That is within promise 6, but has not been repeated on a quiet machine.
-- In `lent-cores`, a call whose agent was frozen held its rank for 0.553 s, not counting its wait for a core. It had waited for the whole of `max_stall`, so it now stops a tenth earlier, as a loan does. Where the other 53 ms went is not known. With eight copies of that scenario at once, each pinning itself without regard to the others, 8 of 16 runs broke promise 6 before that change, by up to 0.2 s.
+- `fortran-wait-repeats-unrecorded.sh` hung once on an overloaded machine, and [never again](flakes-after-0.6.0.md#not-traced).
 - If ranks that do not share one advice stop at different steps, a hand-over waits for them and says nothing of the cause. The tests' `counter.c` did so in 1 of 40 runs of `lobby-agent-not-restarted.sh`, and in none of 60 once its ranks agreed.
 - The event `rank-died` names the first node in the list that has a dead rank, which need not be the one that died first.
 - A first leg of a watched program that does nothing may pass for finished, if the store has a spin-up's checkpoint. That comes from reading.
