@@ -332,6 +332,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A check of the tests that changed after 0.6.0](changed-tests-after-0.6.0.md) | Record |
 | [Checking rows, the cache, and a drain that rests](checking-rows-caches-and-rests.md) | Record |
 | [Checking keepers, shrinking and the verdict on a death](checking-keepers-and-recoveries.md) | Record |
+| [Checking release 0.7.0 against its promises](checking-release-0.7.0.md) | Record |
 | [Keeping the record layer, and fuzzing what is new since 0.6.0](records-and-parsers.md) | Record |
 | [Leads](leads.md) | Record |
 | [Leads about stores](leads-about-stores.md) | Record |
