@@ -54,6 +54,8 @@ func (k *Rank) Begin(ctx context.Context, setUp snapshot.SetUp, computing bool) 
 	if !computing {
 		if file, err = k.find(ctx); err == nil {
 			return file, nil
+		} else if s.votes[k.of].GetLacking() || k.verdict() != nil { // the memo may have gone because of that
+			err = none("another rank could not recall its own")
 		}
 		k.vote(false)
 	}

@@ -60,3 +60,14 @@ func TestARankOfAnEarlierLaunchOnlyVotesAgainst(t *testing.T) {
 	require.True(t, report.Votes[0].Lacking)
 	require.EqualValues(t, 11, report.Votes[0].Of.Launch)
 }
+
+// A rehearsal reports the first reason that does not point to another rank.
+func TestARankWhoseMemoWentWithAnothersRefusalSaysSo(t *testing.T) {
+	s := newShelf(t)
+	require.NoError(t, compute(t, s, "first", 10))
+	for rank, want := range []string{"no whole set", "another rank"} {
+		k := s.Seat(snapshot.Hello{Run: "second", Rank: uint32(rank), Size: 2})
+		_, err := k.Begin(t.Context(), snapshot.SetUp{Launch: 11, Floor: 10}, false)
+		require.ErrorContains(t, err, want)
+	}
+}
