@@ -48,7 +48,7 @@ def print_timeline(events: list[Record], counters: list[Record], rate: float) ->
         if e["kind"] == "saved":
             saved[e["id"]] = e
         elif e["kind"] == "durable":
-            text = f"{took:.1f} s, {e['bytes'] / took / rate:.1%} of the store's rate"
+            text = f"{took:.1f} s, {e['bytes'] / took / rate:.1%} of the store's rate" if took else "not timed"
             if durable:
                 age = (e["unix_ms"] - durable["unix_ms"]) / 1e3
                 taken = age + durable["took_ms"] / 1e3
