@@ -12,6 +12,8 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - One recovery in five campaigns of this build took 37 s, where the worst of 0.6.0's three was 7.2 s. One after a cut rack in the scenario `watch-prunes` took 26 s, against about 6 in the others. Neither was traced, and neither has come again since [a silent host gets no leeway](judging-a-death-once.md).
 - In one diskless campaign with a small job of keepers, on a starved machine, a `kedge run` ended with status 2 near a change of allocation, and so needed a person. The log was not kept.
 - Among 2,048 agents, a node that froze after late heartbeats cost a second launch, in both of two runs. The log was not kept.
+- In [the run of 1,000 nodes](a-thousand-nodes-unattended.md#what-is-left), a drain's last bundles went two at a time for 25 s. An evicted node was called at fault when the crashed launch's own save committed. A restore counted bytes from the store and from peers as from memory.
+- On [96 full machines](full-nodes-on-96-machines.md#where-the-time-went), a save cost more than 0.6.0's in all three rounds, and on 4 and 24 a running drain did. Neither was traced.
 - The event `rank-died` names the first node in the list that has a dead rank, which need not be where the crash began. No eviction goes by it.
 - At a load of 400, a leader whose own link was out for 1.43 s was called lost 0.5 s after its return, and came back 1.3 s later. A new leader gives the last one no time to find it.
 - A failure [costs more than in 0.6.0](what-the-rules-for-outputs-cost.md) for each GiB in a file of `--output`.
