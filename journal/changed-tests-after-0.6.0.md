@@ -89,6 +89,7 @@ Another model, which wrote none of these, judged them by reading. It ran neither
 | `third-power-cut` repeats its first loss until the job falls back, and the planted `cache-unread` uses it. | Stricter. Each round is judged as before, and five with no fall-back fail. No planted bug now tries the same check in `third-wiped`. |
 | The models of `late-input.sh` wait for the save of a set that they brought in. | As strict. The verdicts are the same, and a set that is never saved fails the script. They no longer try one that is passed over. |
 | The four scripts of shrinking have their own host name. | No verdict has changed. |
+| The scenarios of shrinking expect no bundle to be short as the other nodes are let go. | Stricter. The planted `keepers-hold-one-copy` may now be caught by that count, which is the leader's own, before the loss. |
 | Thirteen watch scripts give `--output-series`. | As strict. The two about a file that only seems finished reach the same rules with the flag. |
 
 ## What was only skimmed
