@@ -85,6 +85,11 @@ func shrinking(lose func(r *runner, keepers []int)) func(*runner) {
 			return err
 		})
 		r.expect(len(answer.Status.Nodes) < len(r.nodes), "a roster of the keepers alone", answer.Status.Nodes)
+		// The loss may miss a bundle that has one copy, or come after its repair or its drain.
+		for _, k := range answer.Status.Checkpoints {
+			undrained := (k.Id == e.pin || k.Id == e.newest) && k.State == pb.StateSaved
+			r.expect(!undrained || k.BundlesShort == 0, "enough copies on the keepers", k)
+		}
 		lose(r, e.giveBack(answer.Status))
 		e.finish()
 		r.conclude()
