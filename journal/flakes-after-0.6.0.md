@@ -28,6 +28,7 @@ So a stall that is shorter than the verdict on a death finds more. One of 2 s mo
 | `watch-checksum-hides-lost-input`, whose four siblings have the same race | One unbroken run of a rehearsal saved the set that the model had brought in, and the other passed over it. | The model waits for that save. |
 | The planted `cache-unread` was missed in 1 of 10 runs of `third-wiped`, and 1 of 9 of `third-power-cut` | Neither was sure of its trigger. By the code, the first has an interrupted restore that may fetch most bundles. The second may need no fall-back. | `third-power-cut` repeats its loss until the job falls back. It then caught the bug in 18 runs of 18. No plant now tries the check in `third-wiped`. |
 | `rehearsal-recalls`, in an ordinary user's `make test` | One rank refused its set-up and dropped the node's. The other then said that its own could not be fetched, and the rehearsal gave that as the reason. | A rank that comes after a refusal points to it. |
+| The planted `keepers-hold-one-copy` was missed in a whole run of the CI | By the code, it showed only if the lost rack had a bundle's one copy, before its repair and its drain. The plant also ended its own fetches, so that on two cores the allocation did not shrink in 7 runs of 16. | The plant leaves those alone, and `shrink` also asks the leader how many bundles are short as the other nodes go. The bug was then caught in 48 runs of 48, and 52 runs without it passed. The plant no longer shows that the loss alone would catch it. |
 | The tests of `internal/node/agent` panicked | A stopped agent logged a line after its test had ended. Which line is not known. | Such a line is dropped. |
 
 ## The 53 ms of `lent-cores`
