@@ -143,3 +143,62 @@ After the fix for the slow node, four more trials ran on a machine whose host wa
 **That last trial needed a person,** since a `kedge run` ended with status 2 near a change of allocation. Its log was not kept, and the cause is not known. The result was still the unbroken run's.
 
 **What is left.** Spares alone are over half of the ordinary schedule's goal. On the hard one, the job waits 12 s for a node when it has no spare, loses the drain's lag with its first node, and reads the store five times. On the diskless one, 19 faults each cost a second or two that cannot be scaled. Kedge saves every 5 minutes in all of them, though Young's interval for the diskless schedule is about half of that.
+
+## The release
+
+Seeds 101 to 103 were new, and the code was that of "journal: tell of the tests that failed now and then". [The manual](../docs/reference/performance.md#a-whole-campaign) has the totals. `test/measure/campaigns.sh` ran six trials at once, which for each seed were 0.7.0 and 0.6.0 on the three schedules. These are percentages of node-hours.
+
+| | Pauses | Redone | Noticing and waiting | mpirun again | Set-up again | Last drain | Agents' start | First restore | Small jobs | Spares |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Ordinary | 1.2-1.5 | 2.3-2.8 | 2.2-2.6 | 1.2-1.9 | 1.1-1.3 | 1.8-2.0 | 0.9-1.0 | 4.3-4.4 | | 12.2 |
+| With a small job | 1.2-1.3 | 2.5-2.6 | 1.9-2.2 | 0.9-1.1 | 1.0 | 2.8-3.0 | 1.3-1.8 | 0.1-0.2 | 2.2 | 12.1 |
+| 0.6.0 | 1.0-1.2 | 1.8-2.5 | 2.4-2.9 | 1.0-1.7 | 2.4-2.5 | 10.5-10.9 | 6.9-7.3 | 3.8-4.2 | | 12.3 |
+| SCR | 6.5-7.6 | 7.5-8.5 | 1.5 | 1.3-2.3 | 2.1-2.2 | 12.0-12.4 | | 9.6-10.2 | | 12.3 |
+| Hard | 0.9-1.1 | 4.9-5.6 | 10.7-12.7 | 2.4-3.6 | 2.7-3.0 | -0.8 to 1.5 | 4.1-4.3 | 6.8-7.5 | | 12.3 |
+| 0.6.0 | 0.6-0.7 | 3.9-5.3 | 6.2-12.3 | 1.7-1.9 | 3.6-3.8 | 8.9-11.9 | 13.6-15.4 | 7.9-9.2 | | 12.3 |
+| Diskless | 0.9-1.2 | 5.8-7.3 | 7.0-10.2 | 3.7-5.2 | 3.2-3.7 | -0.4 to 2.9 | 0.9-1.0 | 7.3-7.5 | | 16.7 |
+| With a small job | 1.0 | 5.6-6.7 | 6.1-9.6 | 3.0-3.2 | 2.8-2.9 | -0.9 to 3.2 | 1.3-2.1 | 0.2-2.4 | 2.1-2.5 | 16.5 |
+| 0.6.0 | 0.5-0.6 | 4.3-4.9 | 6.9-9.4 | 2.6-3.1 | 4.6-5.3 | 14.2-17.3 | 8.9-10.1 | 8.8-9.6 | | 16.9 |
+
+A negative drain is a flaw of the ledger. It credits all nodes that were given back to the last drain, but books a drain that follows a fault as waiting. The total is not affected.
+
+**About 6 of the 15 points that were gained on the ordinary schedule are the agents' start,** which is a fixed delay and worth nothing at a site. The last drain gives 9, and the remembered set-up 1.3.
+
+**Six at once was more than the machine bears unnoticed.** With four at a time, which kept 8 to 10 cores busy, a build of an hour earlier lost 28.0, 51.4 and 47.8% on the three schedules, and 40.1 to 44.5% on the diskless one with a small job. Those were other seeds. Its launches and pauses take two or three times as long with six. We had judged six to be harmless, since 0.1.0 lost 39% beside five lighter trials, as it had before. With eleven, a diskless trial with a small job lost 85 to 93%.
+
+**SCR again ran only on a busy machine,** at a load of 100 to 600. It could not be brought to the quiet one. Three of its trials ran beside one of Kedge's, which lost 34.4% on the ordinary schedule, 56.9% on the hard one, and 54.8% on the diskless one with a small job. Only XOR was run, at Daly's interval. SCR's best figure on the ordinary schedule is still the 50.8% of the first round.
+
+One of 0.1.0's three trials got stuck, and needed a person. We did not look into it.
+
+### Why no term was attacked
+
+Half of 0.6.0's loss is 23% on the ordinary schedule, and the spares take 12 of that. The gap is 7 to 9 points there, and 14 to 18 on the others. We found no small and safe change that comes near it.
+
+| Term | What could be done | Why it was not |
+|---|---|---|
+| The first restore | It reads at the store's rate, and a small job takes it away | That is built. Its nodes and its hand-over cost most of the gain on the ordinary schedule. |
+| An early stop | On the diskless schedule the job stopped 46 to 48 s before a limit of 144 s, and its drain took 14 s | The slack guards the last checkpoint against a slow store. |
+| Work redone | A shorter interval | The ranks sleep, so the rig would show its gain and not its cost. |
+| Noticing | Shorter waits for a silent node | They weigh 150-fold here, and at a site they prevent false verdicts. |
+
+### The plan and the status
+
+Each trial's own rates were fed to the plan, whose model had not seen these seeds. These are its errors in percent of the clock's figure.
+
+| | Lost | Checkpoints and slow steps | Redone | Resuming | Allocations |
+|---|---|---|---|---|---|
+| Ordinary | -1 to 2 | 2 | -16 to 7 | -9 to -6 | 7 to 9 |
+| With a small job | -3 to -1 | 3 to 5 | -12 to 16 | 0 to 7 | -12 to -6 |
+| Diskless | 0 to 1 | -4 to 9 | **-28** to -5 | -1 to 4 | 0 to **24** |
+| With a small job | -3 to -1 | 0 to 4 | **-21** to 5 | 1 to 2 | -9 to -5 |
+| Hard | -17 to -13 | **-72 to -64** | **-28 to -24** | -6 to -3 | **-32** to -19 |
+
+The plan has no slow node, no lost launcher and no allocation that ends early, so the hard schedule is beyond it. With the rates of seed 101 alone, it put the other two ordinary trials within 13%, except for the checkpoints, at 25 and 28%. Their pause is an input, and the host was busier during that seed. On the diskless schedule it then missed the work redone by 22 and 27%, and one trial's checkpoints and allocations by 48 and 34%.
+
+`kedge status` had the work redone within 16%, and relaunches with waits within 10%. Changes of allocation were within 4%, but 22 to 41% too long with a small job, which we did not trace. Checkpoints were about half of the clock's, which takes the slowest rank of each step.
+
+### The status 2
+
+We read every source of that status in `kedge run`, and guessed wrongly. If keepers take the job back from an allocation that is slow to start, its agents become donors, and we thought that its launcher would then see its own nodes in the job and refuse them. But a status does not list donors. The script for that guess found [another failure](bugs/keepers-take-job-back.md), with status 3, which is fixed.
+
+A panic of Go also gives 2, and so does a failed probe of the store. Neither was seen in 18 more diskless trials with a small job. Eleven of them shared one machine so as to starve, and two of those had the race detector, which found nothing. **The cause is still not known.**

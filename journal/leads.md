@@ -10,7 +10,8 @@ These cost time or end in an error, as far as is known. They were not tried agai
 
 - A drain or a cold restore misses 90% of the store's rate if it is short and its one server has a low knee, or if stripes with a knee hide behind one address: [gateways](gateways.md).
 - One recovery in five campaigns of this build took 37 s, where the worst of 0.6.0's three was 7.2 s. One after a cut rack in the scenario `watch-prunes` took 26 s, against about 6 in the others. Neither was traced, and neither has come again since [a silent host gets no leeway](judging-a-death-once.md).
-- In one diskless campaign with a small job of keepers, on a starved machine, a `kedge run` ended with status 2 near a change of allocation, and so needed a person. The log was not kept.
+- In one diskless campaign with a small job of keepers, on a starved machine, a `kedge run` ended with status 2 near a change of allocation, and so needed a person. The log was not kept. It has [not come again](campaign.md#the-status-2) in 18 such trials.
+- On the hard schedule, a node that had been evicted for its crashes got ranks again late in the allocation, and the job then failed three times and left that allocation. No person was needed. Whether it had no other node left was not checked.
 - Among 2,048 agents, a node that froze after late heartbeats cost a second launch, in both of two runs. The log was not kept.
 - In [the run of 1,000 nodes](a-thousand-nodes-unattended.md#what-is-left), a drain's last bundles went two at a time for 25 s. An evicted node was called at fault when the crashed launch's own save committed. A restore counted bytes from the store and from peers as from memory.
 - On [96 full machines](full-nodes-on-96-machines.md#where-the-time-went), a save cost more than 0.6.0's in all three rounds, and on 4 and 24 a running drain did. Neither was traced.
