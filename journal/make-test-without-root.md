@@ -20,3 +20,9 @@ The three failures were each the test's fault. Two counted on a fast drain, and 
 ## The result
 
 In a fresh clone with an empty build cache, an ordinary user's `make test` passed in 12 minutes 22 s, while other work kept the load of the 32 cores between 80 and 330. Its 635 scripts took 195 s of that.
+
+## Release 0.7.0
+
+An ordinary user ran the README's commands in a fresh clone, and then the guide's lost rack and `kedge demo` from the install, with the clone moved away. Those passed. The machine had a load of 50 to 600, and the temporary directory was on a file system that sends no flushes.
+
+`make test` did not pass at once. One Go test attached a filter to a TCP socket, which this kernel allows only to root, and one of 716 scripts met [a race in a message](flakes-after-0.6.0.md). Both are mended. The other Go tests, the other scripts and the simulation passed, in two parts.
