@@ -361,6 +361,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Timing the commands and bindings](timing-commands-and-bindings.md) | Record |
 | [Where the bottleneck was at each size](scale.md) | Record |
 | [1,000 agents on one machine](scale-one-machine.md) | Record |
+| [2,048 real agents on one machine](two-thousand-real-agents.md) | Record |
 | [1,000 coupled nodes, with default settings](a-thousand-coupled-nodes.md) | Record |
 | [Where the time goes with 2,048 agents](where-the-time-goes.md) | Record |
 | [Runtime lost on 2 to 96 machines, and a model of it](runtime-lost-on-many-machines.md) | Record |

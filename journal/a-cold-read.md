@@ -25,6 +25,6 @@ A drain shares its links with saves, so it wants up to three times the streams t
 **One case still misses.** It has only eight rounds of readers, and in the last too few are left. It gets 89.8% even from the ideal number. The leader gives the last readers more requests, which the model leaves out.
 The test's floor for that case is therefore 88%.
 
-**It was not measured with 2,048 agents.** `kedge bench store --nodes 2048` started them in 7.7 s on one machine, which then refused more processes at the 959th rank. With 64 agents of 1 MiB, a read of 2.7 s got 81%, on a busy machine.
+**It was measured with 2,048 agents only [later](two-thousand-real-agents.md).** `kedge bench store --nodes 2048` started them in 7.7 s on one machine, which then refused more processes at the 959th rank. With 64 agents of 1 MiB, a read of 2.7 s got 81%, on a busy machine.
 
 A drain that is too short to measure anything leaves the number as it was. A store that was copied to a slower place begins too high, and comes down as after any slowing.

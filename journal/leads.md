@@ -9,6 +9,7 @@ These cost time or end in an error, as far as is known. They were not tried agai
 ### Seen since release 0.6.0
 
 - A drain or a cold restore misses 90% of the store's rate if it is short and its one server has a low knee, or if stripes with a knee hide behind one address: [gateways](gateways.md).
+- With [2,048 agents and small shards](two-thousand-real-agents.md), the tuner can keep too few readers for half a minute, and gives a drain too many streams. Among 8,192 emulated nodes, a lost leader costs more than in 0.6.0. Neither was traced.
 - One recovery in five campaigns of this build took 37 s, where the worst of 0.6.0's three was 7.2 s. One after a cut rack in the scenario `watch-prunes` took 26 s, against about 6 in the others. Neither was traced, and neither has come again since [a silent host gets no leeway](judging-a-death-once.md).
 - In one diskless campaign with a small job of keepers, on a starved machine, a `kedge run` ended with status 2 near a change of allocation, and so needed a person. The log was not kept. It has [not come again](campaign.md#the-status-2) in 18 such trials.
 - On the hard schedule, a node that had been evicted for its crashes got ranks again late in the allocation, and the job then failed three times and left that allocation. No person was needed. Whether it had no other node left was not checked.
