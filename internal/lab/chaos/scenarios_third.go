@@ -74,12 +74,24 @@ func bundlesOnlyOn(r *runner, nodes []int) (count int) {
 
 func total(t *pb.TierBytes) int64 { return t.GetMemory() + t.GetDisk() + t.GetPeer() + t.GetStore() }
 
+func cacheFiles(r *runner) []string {
+	cached, err := filepath.Glob(filepath.Join(r.Dir, "node*", "*", "bundles", "*.cached"))
+	r.must(err)
+	return cached
+}
+
 // thirdWithDisks falls back with caches that are whole, and then with damaged ones while the nodes come back.
 func thirdWithDisks(r *runner) {
 	// A late node gets a further partner, so a newer checkpoint may outlast the loss.
 	for round, fellBack := 1, false; !fellBack; round++ {
 		r.expect(round <= 5, "a fall-back", "none")
 		third := awaitFallBack(r)
+		r.awaitStatus("caches in place of its copies", func(*pb.Status) string {
+			if len(cacheFiles(r)) < len(r.nodes)*3/2 { // of two for each
+				return "the nodes have yet to drop them"
+			}
+			return ""
+		})
 		saved := r.job.now().saved
 		r.kill(third...)
 		fellBack = r.restored().from.Step+2 <= saved.Step
@@ -89,9 +101,7 @@ func thirdWithDisks(r *runner) {
 
 	third := awaitFallBack(r)
 	r.kill(third...)
-	cached, err := filepath.Glob(filepath.Join(r.Dir, "node*", "*", "bundles", "*.cached"))
-	r.must(err)
-	r.must(eachFile(cached, r.tear)) // a cache is no copy, so this is no harm that could excuse anything
+	r.must(eachFile(cacheFiles(r), r.tear)) // a cache is no copy, so this is no harm that could excuse anything
 	r.relaunch()
 	r.sleep(r.upTo(3 * time.Second))
 	r.heal()
