@@ -26,7 +26,7 @@ So a stall that is shorter than the verdict on a death finds more. One of 2 s mo
 | `rate-limit-delays-relaunch` | Slurm printed a step's end twice, which made the bound negative. | Each step counts once. |
 | `watch-undrained-end-called-finished` | Step 10 may reach the store before step 20 is saved. | The set-up asks only that 20 is the newest. |
 | `watch-checksum-hides-lost-input`, whose four siblings have the same race | One unbroken run of a rehearsal saved the set that the model had brought in, and the other passed over it. | The model waits for that save. |
-| The planted `cache-unread` was missed in 1 of 10 runs of `third-wiped`, and 1 of 9 of `third-power-cut` | Neither was sure of its trigger. By the code, the first has an interrupted restore that may fetch most bundles. The second may need no fall-back. | `third-power-cut` repeats its loss until the job falls back. It then caught the bug in 18 runs of 18. No plant now tries the check in `third-wiped`. |
+| The planted `cache-unread` was missed in 1 of 10 runs of `third-wiped`, and 1 of 9 of `third-power-cut` | The first guess was that the job had needed no fall-back, so `third-power-cut` now repeats its loss until it has one. That caught 23 of 24. The loss could also come just after the drain, when as few as 6 of the 18 copies had become caches. | It also waits for 13 caches. It then caught 20 of 20, and 10 runs without the bug passed. No plant now tries the check in `third-wiped`. |
 | `rehearsal-recalls`, in an ordinary user's `make test` | One rank refused its set-up and dropped the node's. The other then said that its own could not be fetched, and the rehearsal gave that as the reason. | A rank that comes after a refusal points to it. |
 | The planted `keepers-hold-one-copy` was missed in a whole run of the CI | By the code, it showed only if the lost rack had a bundle's one copy, before its repair and its drain. The plant also ended its own fetches, so that on two cores the allocation did not shrink in 7 runs of 16. | The plant leaves those alone, and `shrink` also asks the leader how many bundles are short as the other nodes go. The bug was then caught in 48 runs of 48, and 52 runs without it passed. The plant no longer shows that the loss alone would catch it. |
 | The tests of `internal/node/agent` panicked | A stopped agent logged a line after its test had ended. Which line is not known. | Such a line is dropped. |
@@ -50,6 +50,7 @@ One narrow case is judged less well: if a collection begins while the step hangs
 ## What only an overloaded machine meets
 
 - An agent that stands still for 2 s costs a launch. The scripts of bad nodes, which count launches, now have a heartbeat of 4 s. `lost-rack-booked-as-change`, `last-srun-refused` and `ecflow` kill nodes, and so keep the default.
+- With four scenarios on two cores, `cache-unread` was still missed in 1 run of 15, with all its caches in place. By the code, the next checkpoint's drain may by then have written the bundle that was lost.
 - At a load of over 500, `TestARunThatDoesNotContinueIsRefusedUntilItMeansIt` lost its leader, which had been silent for seconds.
 - `internal/adapt/watched` took 666 s with the race detector, of the 840 that it is allowed. Its tests change the working directory, so they cannot run side by side.
 
