@@ -87,6 +87,7 @@ Another model, which wrote none of these, judged them by reading. It ran neither
 | The scripts of `ailing.sh`, and `model-bug-shrinks-job`, have `--heartbeat 4s`. | As strict. None of them kills or stops an agent. They no longer try an eviction at the default heartbeat. |
 | The recording rank's timed step cannot be preempted by Go. | As strict, but for one narrow case. If the step hangs in a write fault for good and a garbage collection begins, the goroutine that tells of stalls stops too. |
 | `third-power-cut` repeats its first loss until the job falls back, and the planted `cache-unread` uses it. | Stricter. Each round is judged as before, and five with no fall-back fail. No planted bug now tries the same check in `third-wiped`. |
+| That loss also waits until most copies of the durable checkpoint have become caches. | As strict. The second loss, and that of `third-wiped`, can still fall just after a drain. |
 | The models of `late-input.sh` wait for the save of a set that they brought in. | As strict. The verdicts are the same, and a set that is never saved fails the script. They no longer try one that is passed over. |
 | The four scripts of shrinking have their own host name. | No verdict has changed. |
 | The scenarios of shrinking expect no bundle to be short as the other nodes are let go. | Stricter. The planted `keepers-hold-one-copy` may now be caught by that count, which is the leader's own, before the loss. |
