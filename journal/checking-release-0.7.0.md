@@ -19,9 +19,47 @@ The brief's five promises are within [promises 1 to 8](../docs/promises.md). Pro
 
 Nodes were killed, wiped, frozen, cut off or given old disks, and lost what they had not synced. The store hung, filled up and lost its power. Meanwhile an operator pinned, unpinned, verified, drained, exported and rolled back.
 
+## The final records
+
+Seven records on new seeds were made after the last fixes, on the code of "journal: tell of the plant that a lost rack could miss". They ran side by side for about ten minutes, on a machine of 32 cores that was otherwise quiet, and kept it 38% busy on average and 69% at most. Five had shards of tens of MB, up to 51. One was diskless, and one had 12 nodes whose keepers gathered slowly.
+
+| What | Count |
+|---|---|
+| Episodes, and faults | 165, and 294 |
+| Checkpoints saved, and durable | 1,064, and 527 |
+| Restores, and shards compared | 266, and 1,677 |
+| Jobs left to a small job of keepers | 31 |
+| Small jobs with one late node, and that were late as a whole | 11, and 4 |
+| Shrinkings, and times that keepers were added or replaced | 30, and 16 |
+| Evictions, and verdicts that nodes were lost | 10, and 73 |
+| Launches with fewer ranks | 21 |
+| Set-ups recalled, and computed | 57, and 320 |
+| Legs with status 0, and refused | 23, and 9 |
+| Archive commands, and those interrupted | 142, and 44 |
+| Archived checkpoints exported, and resumed from | 32, and 17 |
+
+No restore gave a wrong byte, cell or row, and none missed the newest saved checkpoint. No node was called lost or evicted without a fault, where a killed rank counts as one.
+
+A pause here is the call and the rank's rewriting of all its state, so it includes any copy on write. Calls with `KEDGE_REQUIRED` or `KEDGE_PIN` are left out, and so are long ones during which the driver had stopped or killed ranks, a launcher or that node.
+
+| Pauses | Calls | Median | p99 | Longest |
+|---|---|---|---|---|
+| All | 5,723 | 3.2 ms | 39 ms | 0.453 s |
+| The rank's agent was unharmed | 5,621 | 3.2 ms | 32 ms | 0.155 s |
+| Its agent was stopped, cut off or killed | 102 | 4.6 ms | 0.452 s | 0.453 s |
+
+Promise 6 allows one copy and 0.5 s, so it held. The waits of over 0.3 s for a healthy agent, which [an earlier check](checking-keepers-and-recoveries.md#after-the-last-fixes) saw under load, did not come.
+
+Five records raised no complaint. The other two raised five, none of them a loss or a wrong answer:
+
+- Twice, a row of three nodes stayed away and there were too few spares, so the job waited.
+- A bad node was not evicted while one spare was evicted and the other was sick. The manual says only that the job needs a spare.
+- A leg was refused after the leg before it had finished. A rollback was under way at that exit, and took the finished leg back, so the refusal was right.
+- A checkpoint that had been passed over was short of copies for over 12 s. A host had lost its power just as a new `kedge run` began, and its agent joined 26 s after the faults had ended. The job waited for that too. Repair then took 1 s. Why the agent came so late was not traced.
+
 ## The hunt
 
-These 22 records were made on four builds, while other work kept the machine's 32 cores at a load of 120 to 500. Four had shards of tens of MB, up to 51, and the rest had up to 5 MB.
+These 22 earlier records were made on four builds, while other work kept the machine's 32 cores at a load of 120 to 500. Four had shards of tens of MB, up to 51, and the rest had up to 5 MB.
 
 | What | Count |
 |---|---|
@@ -72,17 +110,18 @@ It caught 91 of 98 changes made to the records, each by the check that was meant
 These complaints were the driver's or the checker's own, and were mended in those:
 
 - An allocation that ends takes its older undrained checkpoint along, if the next has other disks.
-- A pin was still being saved when it was looked for. It now gets 15 s, or until the next restore.
+- A pin was still being saved when it was looked for. It now gets 15 s, or until the next restore if that comes sooner.
 - A verdict on killed agents came 14 s late, since there was no leader. Any kill since the launch now counts.
-- Copies were short for over 12 s while they were gathered over slowed links.
+- Copies were short for over 12 s while they were gathered over slowed links. The limit now grows by the time that those links need.
 - The driver made more nodes bad than there were spares, and once left released hosts switched off.
 
-The checker also wants no wait of over 0.3 s for a healthy agent, which is stricter than promise 6. On the overloaded machine 636 of 48,097 pauses broke that, and in two records some ranks had a p99 of over 1 s. No rank slept for longer than promise 6 allows. The rest of those pauses was spent waiting for a core.
+Another model read those changes. It found that the first for slowed links, and the check of a leg's end, were weaker than the promise. Both were made stricter, and the records that they bear on still passed.
+
+The checker also wants no wait of over 0.3 s for a healthy agent, which is stricter than promise 6. In the hunt, on the overloaded machine, 636 of 48,097 pauses broke that, and in two records some ranks had a p99 of over 1 s. No rank slept for longer than promise 6 allows. The rest of those pauses was spent waiting for a core.
 
 ## Not covered
 
 - Watched jobs, a real bucket, backups, memory caps, and promises 10, 12 and 14.
 - Slurm, apart from the script above, and more than 12 nodes in a job.
 - Nodes that are evicted for hanging or for being slow.
-- A set-up that follows a restore. The ranks had one, but it was never recalled.
 - A run ID that is used twice. By reading, a new run then vouches for its namesake's copies, which the manual's rule of new IDs rules out.
