@@ -21,7 +21,7 @@ Nodes were killed, wiped, frozen, cut off or given old disks, and lost what they
 
 ## The final records
 
-Seven records on new seeds were made after the last fixes, on the code of "journal: tell of the plant that a lost rack could miss". They ran side by side for about ten minutes, on a machine of 32 cores that was otherwise quiet, and kept it 38% busy on average and 69% at most. Five had shards of tens of MB, up to 51. One was diskless, and one had 12 nodes whose keepers gathered slowly.
+Seven records on new seeds were made after the last fixes, on the code of "journal: tell of the plant that a lost rack could miss". They ran side by side for about ten minutes, beside up to five scenarios of the fault suite. The machine's 32 cores were 38% busy on average, and 69% at most. Five had shards of tens of MB, up to 51. One was diskless, and one had 12 nodes whose keepers gathered slowly.
 
 | What | Count |
 |---|---|
@@ -38,7 +38,7 @@ Seven records on new seeds were made after the last fixes, on the code of "journ
 | Archive commands, and those interrupted | 142, and 44 |
 | Archived checkpoints exported, and resumed from | 32, and 17 |
 
-No restore gave a wrong byte, cell or row, and none missed the newest saved checkpoint. No node was called lost or evicted without a fault, where a killed rank counts as one.
+No restore gave a wrong byte, cell or row, and none missed the newest saved checkpoint. No node was called lost or evicted without a fault, where a killed rank counts as one. Verdicts of a loss within 12 s of a cut link, a lossy one or a stopped launcher were not judged.
 
 A pause here is the call and the rank's rewriting of all its state, so it includes any copy on write. Calls with `KEDGE_REQUIRED` or `KEDGE_PIN` are left out, and so are long ones during which the driver had stopped or killed ranks, a launcher or that node.
 
