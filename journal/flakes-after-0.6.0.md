@@ -29,6 +29,7 @@ So a stall that is shorter than the verdict on a death finds more. One of 2 s mo
 | The planted `cache-unread` was missed in 1 of 10 runs of `third-wiped`, and 1 of 9 of `third-power-cut` | The first guess was that the job had needed no fall-back, so `third-power-cut` now repeats its loss until it has one. That caught 23 of 24. The loss could also come just after the drain, when as few as 6 of the 18 copies had become caches. | It also waits for 13 caches. It then caught 20 of 20, and 10 runs without the bug passed. No plant now tries the check in `third-wiped`. |
 | `rehearsal-recalls`, in an ordinary user's `make test` | One rank refused its set-up and dropped the node's. The other then said that its own could not be fetched, and the rehearsal gave that as the reason. | A rank that comes after a refusal points to it. |
 | The planted `keepers-hold-one-copy` was missed in a whole run of the CI | By the code, it showed only if the lost rack had a bundle's one copy, before its repair and its drain. The plant also ended its own fetches, so that on two cores the allocation did not shrink in 7 runs of 16. | The plant leaves those alone, and `shrink` also asks the leader how many bundles are short as the other nodes go. The bug was then caught in 48 runs of 48, and 52 runs without it passed. The plant no longer shows that the loss alone would catch it. |
+| `staged-same-tick`, whose 85th launch was refused as a run that had been replaced | Most likely it drew a run ID for the second time; the earlier ones were not logged. A subshell seeds `$RANDOM` from the clock and its process ID, and 4,000 subshells gave four repeats. | Such IDs come from `$SRANDOM`, which gave none. |
 | The tests of `internal/node/agent` panicked | A stopped agent logged a line after its test had ended. Which line is not known. | Such a line is dropped. |
 
 ## The 53 ms of `lent-cores`

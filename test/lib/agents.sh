@@ -24,7 +24,7 @@ up() { within 120 are_up "$1" || no_setup "the $1 agents did not form a cluster"
 
 # launch OUT "NODE..." WORD...: one scripted rank on each node, in the background. They print to $T/OUT.
 launch() {
-  local nodes=($2) run=run$RANDOM$RANDOM i
+  local nodes=($2) run=run$SRANDOM i
   job=()
   for i in "${!nodes[@]}"; do
     KEDGE_STORE=$S KEDGE_RUN=$run KEDGE_RANK=$i KEDGE_SIZE=${#nodes[@]} KEDGE_SOCKET=$T/${nodes[$i]}.sock \

@@ -13,7 +13,7 @@ agent() { # STORE NODE ADDRESS
 }
 listens() { [ -S "$T/$1.s" ]; }
 rank() { # STORE NODE WORD...
-  within 120 listens "$1-$2" && KEDGE_STORE=$T/$1 KEDGE_SOCKET=$T/$1-$2.s KEDGE_RUN=r$RANDOM$RANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout "${limit:-110}" ./rank "${@:3}"
+  within 120 listens "$1-$2" && KEDGE_STORE=$T/$1 KEDGE_SOCKET=$T/$1-$2.s KEDGE_RUN=r$SRANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout "${limit:-110}" ./rank "${@:3}"
 }
 agent real a "$net.1:7400"; rank real a 100 durable || no_setup "the first run"; terminate_all; rm -f ./*.s
 cp -r real copy

@@ -8,7 +8,7 @@
 export KEDGE_SOCKET=$T/own.sock
 build staged-overwrite.c staged-overwrite; 
 cluster up --nodes 2 --racks 2
-rank() { KEDGE_RUN=$RANDOM$RANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 "$K" local exec --dir "$T/k" -- ./staged-overwrite "$1" || no_setup "the rank failed"; }
+rank() { KEDGE_RUN=$SRANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 "$K" local exec --dir "$T/k" -- ./staged-overwrite "$1" || no_setup "the rank failed"; }
 told=$(rank held); [ "$told; $(rank check)" = "saved; restored A" ] || wrong "a file that is still mapped, and does not change, was not saved: $told"
 for try in $(seq 10); do
   told=$(rank $([ -n "$CONTROL" ] && echo none || echo mmap)); got=$(rank check); echo "$told; $got"

@@ -13,7 +13,7 @@ mkdir -p restart/0; day=$(($(cat restart/0/day 2>/dev/null || echo 0) + 30)); ec
 [ $day$KEDGE_LAUNCH != $([ -n "$CONTROL" ] && echo 90 || echo 120)1 ] || kill -9 $PPID
 M
 awk '/^#+ Saving between runs/ { found = 1 } found && /^```/ { if (inside++) exit; next } inside' "${MANUAL:-$P/share/kedge/docs/reference/files.md}" |
-  sed -e 's|kedge launch -- srun|srun|' -e 's|/local/restart|restart|g' -e '1a srun() { SLURM_PROCID=0 KEDGE_RUN=step-$RANDOM$RANDOM "$@"; }' > loop.sh
+  sed -e 's|kedge launch -- srun|srun|' -e 's|/local/restart|restart|g' -e '1a srun() { SLURM_PROCID=0 KEDGE_RUN=step-$SRANDOM "$@"; }' > loop.sh
 grep -q '^#!' loop.sh && grep -q 'kedge files save' loop.sh && grep -q '\./model' loop.sh || { echo "the manual's loop was not found"; exit 2; }
 chmod +x model loop.sh
 new_store

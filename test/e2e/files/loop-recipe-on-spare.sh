@@ -16,7 +16,7 @@ mkdir -p restart/0; day=$(($(cat restart/0/day 2>/dev/null || echo 0) + 30)); ec
 if [ $day$KEDGE_LAUNCH = 601 ]; then [ -n "$CONTROL" ] || { kedge local kill --dir "$T/k" node0; sleep 60; }; exit 1; fi
 M
 cat >srun.sh <<'M'
-srun() (cd "$T/$KEDGE_NODES"; SLURM_PROCID=0 KEDGE_RUN=step-$RANDOM$RANDOM "$@")
+srun() (cd "$T/$KEDGE_NODES"; SLURM_PROCID=0 KEDGE_RUN=step-$SRANDOM "$@")
 M
 awk '/^#+ Saving between runs/ { found = 1 } found && /^```/ { if (inside++) exit; next } inside' "${MANUAL:-$P/share/kedge/docs/reference/files.md}" |
   sed -e 's|kedge launch -- srun|srun|' -e 's|/local/restart|restart|g' -e 's|\./model|../model|' -e '1r srun.sh' >loop.sh

@@ -11,7 +11,7 @@ mkdir -p restart/0; day=$(($(cat restart/0/day 2>/dev/null || echo 0) + 30)); ec
 [ $day -lt 120 ] || touch restart/0/finished
 M
 cat >srun.sh <<'M'
-srun() { [ -n "$CONTROL" ] || echo "prolog: this task has 2 cores"; SLURM_PROCID=0 KEDGE_RUN=step-$RANDOM$RANDOM "$@"; }
+srun() { [ -n "$CONTROL" ] || echo "prolog: this task has 2 cores"; SLURM_PROCID=0 KEDGE_RUN=step-$SRANDOM "$@"; }
 M
 awk '/^#+ Saving between runs/ { found = 1 } found && /^```/ { if (inside++) exit; next } inside' "${MANUAL:-$P/share/kedge/docs/reference/files.md}" |
   sed -e 's|kedge launch -- srun|srun|' -e 's|/local/restart|restart|g' -e '1r srun.sh' >loop.sh

@@ -9,7 +9,7 @@
 export KEDGE_SOCKET=$T/own.sock
 build staged-overwrite.c staged-overwrite; mkdir staging; mount -t ramfs ram staging || no_setup "no ramfs"; export KEDGE_STAGING=$T/staging; at_exit 'umount -l "$T/staging"'
 cluster up --nodes 2 --racks 2
-rank() { KEDGE_RUN=$RANDOM$RANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 "$K" local exec --dir "$T/k" -- ./staged-overwrite "$1" || no_setup "the rank failed"; }
+rank() { KEDGE_RUN=$SRANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 "$K" local exec --dir "$T/k" -- ./staged-overwrite "$1" || no_setup "the rank failed"; }
 told=$(rank none); [ "$told; $(rank check)" = "saved; restored A" ] || wrong "a file that is still open, and does not change, was not saved: $told"
 for try in $(seq 60); do
   told=$(rank $([ -n "$CONTROL" ] && echo none || echo write)); got=$(rank check); echo "$told; $got"

@@ -10,7 +10,7 @@ at_exit 'umount -l "$T/k/node1"'
 build state.c state
 node() { local verb=$1; shift; "$K" local "$verb" --dir "$T/k" "$@"; }
 up() { node up --nodes 2 --racks 2 --store-rate 200kB/s >/dev/null || no_setup; }
-job() { KEDGE_RUN=r$RANDOM$RANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 "$K" local exec --dir "$T/k" -- ./state noise 32 "$@"; }
+job() { KEDGE_RUN=r$SRANDOM KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 "$K" local exec --dir "$T/k" -- ./state noise 32 "$@"; }
 unmount() { for _ in $(seq 1200); do umount k/node1 2>/dev/null && return; sleep 0.1; done; no_setup; }
 for try in $(seq 9); do
   rm -rf k img; mkdir -p k/node1; truncate -s 600M img; mkfs.ext4 -q -m0 -J size=8 img && mount -o loop,noinit_itable img k/node1 && rmdir k/node1/lost+found || no_setup
