@@ -12,7 +12,6 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
-	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/notify"
@@ -78,37 +77,14 @@ func holdsJob(ctx context.Context, r *runner) bool {
 	return entry.GetAllocation() == r.site.allocation
 }
 
-// followKeepers makes a take-over of a plain start, and reports that, if keepers have the job. A nil status does not show that they have not.
-func followKeepers(ctx context.Context, s *site, status *pb.Status) bool {
-	switch {
-	case s.isErrand() || s.member != nil || s.alone:
+// followKeepers makes a take-over of a plain start, and reports that, if keepers answer for the job. Those that do not become
+// the donors of any agents that follow them.
+func followKeepers(s *site, status *pb.Status) bool {
+	if s.isErrand() || s.member != nil || s.alone || !facts.WithKeepers(status) {
 		return false
-	case facts.WithKeepers(status):
-		s.keepers = status.Allocation
-	case status == nil && s.inSlurm():
-		s.keepers = silentKeepers(ctx, s.Config)
 	}
-	s.TakeOver = s.TakeOver || s.keepers != ""
-	return s.keepers != ""
-}
-
-// silentKeepers returns the allocation with which the job was left, if Slurm still runs that. Plain agents would take the store from it once its lease had lapsed.
-func silentKeepers(ctx context.Context, c *Config) string {
-	notice, _ := c.lastNotice(ctx, timing.StoreRead) // the start reads the store again, and waits for it
-	if !notice.GetOffered() || notice.Left == nil {
-		return ""
-	}
-	entry, _ := lastEntry(ctx, c.Store)
-	isKeeper := func(m *pb.Member) bool { return !m.Earlier && slices.Contains(notice.Left.Nodes, m.Name) }
-	if !slices.ContainsFunc(entry.GetRoster(), isKeeper) || entry.RosterAllocation != entry.Allocation {
-		return ""
-	}
-	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
-	defer cancel()
-	if slurm.FateOf(ctx, entry.Allocation) != supervisor.Alive {
-		return ""
-	}
-	return entry.Allocation
+	s.keepers, s.TakeOver = status.Allocation, true
+	return true
 }
 
 // partingPost tells the next run what only the keepers have, so that it can say so if their time has run out.

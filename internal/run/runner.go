@@ -86,6 +86,10 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 			return Result{}, err
 		}
 	}
+	keepers, stopped := awaitHolder(ctx, r)
+	if stopped != nil {
+		return *stopped, nil
+	}
 	if r.isErrand() && r.LocalDir == "" {
 		if err := r.keepAsTheJob(ctx); err != nil {
 			return Result{}, err
@@ -95,6 +99,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	sayUnused(r.site)
+	r.site.keepers = cmp.Or(r.site.keepers, keepers)
 	r.predecessor = cmp.Or(r.site.keepers, r.predecessor)
 	orderly := false
 	defer func() {
@@ -235,7 +240,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		o.Removed, o.SigwatchSignalled = r.site.limit.Removed(), r.site.slurm.Signalled()
 		begun := s.History().Launches > 0 || r.AsKeepers
-		if !begun && !r.TakeOver && r.site.agents != nil && facts.WithKeepers(o.Status) && followKeepers(ctx, r.site, o.Status) { // the first look has missed them
+		if !begun && !r.TakeOver && r.site.agents != nil && followKeepers(r.site, o.Status) { // the first look has missed them
 			return Result{}, errServed
 		} else if !begun {
 			if err := r.site.checkFree(o.Status); err != nil {

@@ -152,7 +152,7 @@ func (s *site) openLocal() (err error) {
 func (s *site) openHosts(ctx context.Context, hosts []string, allocation string, start agentStarter, emit func(Event)) error {
 	s.allocation = allocation
 	status := peek(ctx, s.Store)
-	if followKeepers(ctx, s, status); !facts.WithKeepers(status) {
+	if followKeepers(s, status); !facts.WithKeepers(status) {
 		if s.shape.Names = serving(status, hosts); s.shape.Names != nil {
 			return nil
 		}

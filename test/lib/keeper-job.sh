@@ -24,3 +24,7 @@ ends() {
 is_over() { ! kill -0 "$1" 2>/dev/null; }
 # save_up_to NAME STEP
 save_up_to() { seq "$2" >steps.new; mv steps.new steps; says "$1" "saved step $2"; }
+# last_epoch: the newest that has a lease.
+last_epoch() { ls "$S/lease" | grep -x '[0-9]*' | sort -n | tail -n 1; }
+# is_claimed_after EPOCH
+is_claimed_after() { (($(last_epoch) > $1)); }

@@ -26,6 +26,7 @@ func (w *Watcher) claim(ctx context.Context, now time.Time) (View, error) {
 			return err
 		}
 		w.keepDonors(claim)
+		claim.Keeping = w.keeping(claim)
 		claim.Claimant, claim.Allocation, claim.Vacant = w.Hello.ControlAddress, w.Hello.Allocation, false
 		claim.Identity, claim.Machine = w.Identity, w.Machine
 		if claim.Location != w.location {
@@ -93,6 +94,9 @@ func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number uin
 		return nil, err
 	}
 	claim := proto.CloneOf(entry)
+	if lease.GetEnded() {
+		claim.Keeping = nil
+	}
 	claim.Timesheet = timesheet.Newest(entry, lease)
 	catalog.ListOldEpochs(claim)
 	catalog.EndEpoch(claim, number-1)

@@ -114,9 +114,11 @@ func passTo(claim *pb.Ledger, allocation string) {
 
 // keepDonors is for a claim of this agent's own. An allocation that has died beside its successor may yet come back, and if it
 // died in a drain, with anything that it could have saved. That holds even if this agent never saw it alive.
+// Keepers have the job for whoever comes, so any agent that follows them is their successor.
 func (w *Watcher) keepDonors(claim *pb.Ledger) {
 	undrained := len(claim.Unfinished) > 0 || claim.Job != "" && claim.Floor == 0
-	died := claim.Handover == nil && w.role == heir && !w.lease.GetEnded()
+	follows := w.role == heir || w.role == stranger && claim.Keeping != nil
+	died := claim.Handover == nil && follows && !w.lease.GetEnded()
 	if died || claim.Handover != nil {
 		unasked := claim.Handover.GetUnasked() || w.role != owner
 		passTo(claim, w.Hello.Allocation)
@@ -127,11 +129,19 @@ func (w *Watcher) keepDonors(claim *pb.Ledger) {
 	}
 }
 
+// keeping returns what a claim of this agent's own says of keepers.
+func (w *Watcher) keeping(claim *pb.Ledger) *pb.Keeping {
+	if !w.Hello.Keeper {
+		return nil
+	}
+	return cmp.Or(claim.Keeping, &pb.Keeping{})
+}
+
 // Cede ends the epoch own, and leaves the next to another allocation. It fails with ledger.ErrFenced once that epoch is over, by this call or not.
 func Cede(ctx context.Context, st store.Store, own uint64, cession *pb.Cession) error {
 	return vacate(ctx, st, own, 0, func(claim *pb.Ledger) {
 		passTo(claim, cession.To)
 		claim.Handover.Newest, claim.Handover.Kept = max(claim.Handover.Newest, cession.Newest), cession.Kept
-		claim.Handover.Unasked, claim.Handover.Saved = false, cession.Saved
+		claim.Handover.Unasked, claim.Handover.Saved, claim.Keeping = false, cession.Saved, cession.Keeping
 	})
 }

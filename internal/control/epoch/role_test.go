@@ -38,6 +38,27 @@ func TestKeepersNeverClaimAJobThatTheyWereNotGiven(t *testing.T) {
 	require.Zero(t, view.Claimed)
 }
 
+func TestAnyAgentTakesSilentKeepersAsDonors(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		dir := t.TempDir()
+		keeper, next := watcher(t, dir, "a"), watcher(t, dir, "b")
+		keeper.Hello.Keeper = true
+		entry := look(t, keeper, 0).Entry
+		if ended {
+			require.NoError(t, ledger.EndLease(t.Context(), keeper.Store, entry))
+		}
+		require.ErrorIs(t, Vacate(t.Context(), keeper.Store, entry.Epoch, 0), ledger.ErrFenced) // a command's claim has no lease of its own
+		look(t, next, 0)
+		claimed := look(t, next, time.Second).Claimed.Stored
+		require.Nil(t, claimed.Keeping)
+		if ended {
+			require.Nil(t, claimed.Handover)
+		} else {
+			require.Equal(t, []string{"a"}, claimed.Handover.GetDonors())
+		}
+	}
+}
+
 func TestASuccessorWaitsForNoAllocationThatHasEndedInOrder(t *testing.T) {
 	dir := t.TempDir()
 	old, next := watcher(t, dir, "a"), watcher(t, dir, "b")

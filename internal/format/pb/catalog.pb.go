@@ -663,6 +663,7 @@ type Cession struct {
 	Newest        uint64                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"` // these three as in Handover
 	Kept          []uint64               `protobuf:"varint,3,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	Saved         bool                   `protobuf:"varint,520,opt,name=saved,proto3" json:"saved,omitempty"`
+	Keeping       *Keeping               `protobuf:"bytes,800,opt,name=keeping,proto3" json:"keeping,omitempty"` // set if it goes to keepers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +724,13 @@ func (x *Cession) GetSaved() bool {
 		return x.Saved
 	}
 	return false
+}
+
+func (x *Cession) GetKeeping() *Keeping {
+	if x != nil {
+		return x.Keeping
+	}
+	return nil
 }
 
 type Absence struct {
@@ -2524,12 +2532,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"J\n" +
 	"\vHalfDrained\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x14\n" +
-	"\x05found\x18\x02 \x03(\bR\x05found\"\\\n" +
+	"\x05found\x18\x02 \x03(\bR\x05found\"\x87\x01\n" +
 	"\aCession\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x04R\x06newest\x12\x12\n" +
 	"\x04kept\x18\x03 \x03(\x04R\x04kept\x12\x15\n" +
-	"\x05saved\x18\x88\x04 \x01(\bR\x05saved\"Y\n" +
+	"\x05saved\x18\x88\x04 \x01(\bR\x05saved\x12)\n" +
+	"\akeeping\x18\xa0\x06 \x01(\v2\x0e.kedge.KeepingR\akeeping\"Y\n" +
 	"\aAbsence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\"\n" +
@@ -2726,12 +2735,13 @@ var file_catalog_proto_goTypes = []any{
 	(*Totals)(nil),            // 27: kedge.Totals
 	(*Event)(nil),             // 28: kedge.Event
 	(*Record)(nil),            // 29: kedge.Record
-	(*Outcome)(nil),           // 30: kedge.Outcome
-	(*Choice)(nil),            // 31: kedge.Choice
-	(*Upkeep)(nil),            // 32: kedge.Upkeep
-	(*Timesheet)(nil),         // 33: kedge.Timesheet
-	(*Lineage)(nil),           // 34: kedge.Lineage
-	(*Skip)(nil),              // 35: kedge.Skip
+	(*Keeping)(nil),           // 30: kedge.Keeping
+	(*Outcome)(nil),           // 31: kedge.Outcome
+	(*Choice)(nil),            // 32: kedge.Choice
+	(*Upkeep)(nil),            // 33: kedge.Upkeep
+	(*Timesheet)(nil),         // 34: kedge.Timesheet
+	(*Lineage)(nil),           // 35: kedge.Lineage
+	(*Skip)(nil),              // 36: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
 	8,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
@@ -2752,46 +2762,47 @@ var file_catalog_proto_depIdxs = []int32{
 	4,  // 15: kedge.Catalog.keepers:type_name -> kedge.Keepers
 	14, // 16: kedge.Keepers.zones:type_name -> kedge.Keepers.ZonesEntry
 	29, // 17: kedge.HalfDrained.record:type_name -> kedge.Record
-	29, // 18: kedge.Checkpoint.record:type_name -> kedge.Record
-	0,  // 19: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
-	1,  // 20: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
-	15, // 21: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
-	30, // 22: kedge.Run.outcomes:type_name -> kedge.Outcome
-	10, // 23: kedge.Run.rounds:type_name -> kedge.Round
-	31, // 24: kedge.Run.verdict:type_name -> kedge.Choice
-	2,  // 25: kedge.Run.standing:type_name -> kedge.Run.Standing
-	31, // 26: kedge.Round.choice:type_name -> kedge.Choice
-	13, // 27: kedge.Batch.entries:type_name -> kedge.Entry
-	16, // 28: kedge.Entry.members:type_name -> kedge.Entry.Members
-	29, // 29: kedge.Entry.adopt:type_name -> kedge.Record
-	17, // 30: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	30, // 31: kedge.Entry.skip:type_name -> kedge.Outcome
-	18, // 32: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	31, // 33: kedge.Entry.choose:type_name -> kedge.Choice
-	11, // 34: kedge.Entry.drain:type_name -> kedge.Drain
-	19, // 35: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	28, // 36: kedge.Entry.event:type_name -> kedge.Event
-	26, // 37: kedge.Entry.notices:type_name -> kedge.Notices
-	20, // 38: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
-	21, // 39: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
-	22, // 40: kedge.Entry.roll:type_name -> kedge.Entry.Roll
-	24, // 41: kedge.Entry.ailment:type_name -> kedge.Ailment
-	32, // 42: kedge.Entry.upkeep:type_name -> kedge.Upkeep
-	33, // 43: kedge.Entry.timesheet:type_name -> kedge.Timesheet
-	2,  // 44: kedge.Entry.standing:type_name -> kedge.Run.Standing
-	6,  // 45: kedge.Entry.cede:type_name -> kedge.Cession
-	4,  // 46: kedge.Entry.keepers:type_name -> kedge.Keepers
-	23, // 47: kedge.Entry.Members.join:type_name -> kedge.Member
-	9,  // 48: kedge.Entry.Begin.run:type_name -> kedge.Run
-	34, // 49: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	29, // 50: kedge.Entry.Commit.record:type_name -> kedge.Record
-	35, // 51: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	7,  // 52: kedge.Entry.Roll.down:type_name -> kedge.Absence
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	30, // 18: kedge.Cession.keeping:type_name -> kedge.Keeping
+	29, // 19: kedge.Checkpoint.record:type_name -> kedge.Record
+	0,  // 20: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
+	1,  // 21: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
+	15, // 22: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
+	31, // 23: kedge.Run.outcomes:type_name -> kedge.Outcome
+	10, // 24: kedge.Run.rounds:type_name -> kedge.Round
+	32, // 25: kedge.Run.verdict:type_name -> kedge.Choice
+	2,  // 26: kedge.Run.standing:type_name -> kedge.Run.Standing
+	32, // 27: kedge.Round.choice:type_name -> kedge.Choice
+	13, // 28: kedge.Batch.entries:type_name -> kedge.Entry
+	16, // 29: kedge.Entry.members:type_name -> kedge.Entry.Members
+	29, // 30: kedge.Entry.adopt:type_name -> kedge.Record
+	17, // 31: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	31, // 32: kedge.Entry.skip:type_name -> kedge.Outcome
+	18, // 33: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	32, // 34: kedge.Entry.choose:type_name -> kedge.Choice
+	11, // 35: kedge.Entry.drain:type_name -> kedge.Drain
+	19, // 36: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	28, // 37: kedge.Entry.event:type_name -> kedge.Event
+	26, // 38: kedge.Entry.notices:type_name -> kedge.Notices
+	20, // 39: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
+	21, // 40: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
+	22, // 41: kedge.Entry.roll:type_name -> kedge.Entry.Roll
+	24, // 42: kedge.Entry.ailment:type_name -> kedge.Ailment
+	33, // 43: kedge.Entry.upkeep:type_name -> kedge.Upkeep
+	34, // 44: kedge.Entry.timesheet:type_name -> kedge.Timesheet
+	2,  // 45: kedge.Entry.standing:type_name -> kedge.Run.Standing
+	6,  // 46: kedge.Entry.cede:type_name -> kedge.Cession
+	4,  // 47: kedge.Entry.keepers:type_name -> kedge.Keepers
+	23, // 48: kedge.Entry.Members.join:type_name -> kedge.Member
+	9,  // 49: kedge.Entry.Begin.run:type_name -> kedge.Run
+	35, // 50: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	29, // 51: kedge.Entry.Commit.record:type_name -> kedge.Record
+	36, // 52: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	7,  // 53: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

@@ -1883,6 +1883,7 @@ type Ledger struct {
 	MissedDonors     []string               `protobuf:"bytes,141,rep,name=missed_donors,json=missedDonors,proto3" json:"missed_donors,omitempty"`  // allocations that were away at their release, with checkpoints that the job lacked; absent up to release 0.5.0
 	Halts            uint64                 `protobuf:"varint,190,opt,name=halts,proto3" json:"halts,omitempty"`                                   // how often a user has halted the job; absent up to release 0.5.0
 	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                                  // no agent leads this epoch: it was claimed only to fence the last one
+	Keeping          *Keeping               `protobuf:"bytes,800,opt,name=keeping,proto3" json:"keeping,omitempty"`                                // set if the allocation is one of keepers, until a claim finds that they have ended in order; absent up to release 0.7.0
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2288,6 +2289,103 @@ func (x *Ledger) GetVacant() bool {
 	return false
 }
 
+func (x *Ledger) GetKeeping() *Keeping {
+	if x != nil {
+		return x.Keeping
+	}
+	return nil
+}
+
+// Keeping says that an allocation runs no model, and has the job only to hold what the store lacks.
+type Keeping struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zoning        *Zoning                `protobuf:"bytes,1,opt,name=zoning,proto3" json:"zoning,omitempty"` // of the allocation that gave them the job; absent if that was to outlive only racks
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keeping) Reset() {
+	*x = Keeping{}
+	mi := &file_record_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keeping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keeping) ProtoMessage() {}
+
+func (x *Keeping) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keeping.ProtoReflect.Descriptor instead.
+func (*Keeping) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Keeping) GetZoning() *Zoning {
+	if x != nil {
+		return x.Zoning
+	}
+	return nil
+}
+
+// Zoning says how wide the domains are that a job is to outlive, in a way that also holds for nodes on which it has not run.
+type Zoning struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TooWide       []string               `protobuf:"bytes,1,rep,name=too_wide,json=tooWide,proto3" json:"too_wide,omitempty"` // the domains that it was not to outlive, sorted; a node's zone is the widest other one around it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Zoning) Reset() {
+	*x = Zoning{}
+	mi := &file_record_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Zoning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Zoning) ProtoMessage() {}
+
+func (x *Zoning) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Zoning.ProtoReflect.Descriptor instead.
+func (*Zoning) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Zoning) GetTooWide() []string {
+	if x != nil {
+		return x.TooWide
+	}
+	return nil
+}
+
 // UnknownPins narrows down which copies with no record may be of checkpoints that a rollback was to pin.
 type UnknownPins struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2300,7 +2398,7 @@ type UnknownPins struct {
 
 func (x *UnknownPins) Reset() {
 	*x = UnknownPins{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2410,7 @@ func (x *UnknownPins) String() string {
 func (*UnknownPins) ProtoMessage() {}
 
 func (x *UnknownPins) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2423,7 @@ func (x *UnknownPins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownPins.ProtoReflect.Descriptor instead.
 func (*UnknownPins) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnknownPins) GetSettled() []uint64 {
@@ -2363,7 +2461,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2473,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2486,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Handover) GetDonors() []string {
@@ -2443,7 +2541,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2553,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2566,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -2705,7 +2803,7 @@ const file_record_proto_rawDesc = "" +
 	"\x06Patrol\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\xd6\r\n" +
+	"\vlap_unix_ms\x18\x03 \x01(\x03R\tlapUnixMs\"\x81\x0e\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2772,7 +2870,12 @@ const file_record_proto_rawDesc = "" +
 	"\bhandover\x18\x8c\x01 \x01(\v2\x0f.kedge.HandoverR\bhandover\x12$\n" +
 	"\rmissed_donors\x18\x8d\x01 \x03(\tR\fmissedDonors\x12\x15\n" +
 	"\x05halts\x18\xbe\x01 \x01(\x04R\x05halts\x12\x16\n" +
-	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01\"b\n" +
+	"\x06vacant\x18\x1a \x01(\bR\x06vacant\x12)\n" +
+	"\akeeping\x18\xa0\x06 \x01(\v2\x0e.kedge.KeepingR\akeepingJ\x04\b\x13\x10\x14J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01\"0\n" +
+	"\aKeeping\x12%\n" +
+	"\x06zoning\x18\x01 \x01(\v2\r.kedge.ZoningR\x06zoning\"#\n" +
+	"\x06Zoning\x12\x19\n" +
+	"\btoo_wide\x18\x01 \x03(\tR\atooWide\"b\n" +
 	"\vUnknownPins\x12\x18\n" +
 	"\asettled\x18\x01 \x03(\x04R\asettled\x12\x1a\n" +
 	"\brollback\x18\x02 \x01(\x04R\brollback\x12\x1d\n" +
@@ -2808,7 +2911,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
@@ -2830,11 +2933,13 @@ var file_record_proto_goTypes = []any{
 	(*Epoch)(nil),        // 17: kedge.Epoch
 	(*Patrol)(nil),       // 18: kedge.Patrol
 	(*Ledger)(nil),       // 19: kedge.Ledger
-	(*UnknownPins)(nil),  // 20: kedge.UnknownPins
-	(*Handover)(nil),     // 21: kedge.Handover
-	(*Lease)(nil),        // 22: kedge.Lease
-	(*Atlas)(nil),        // 23: kedge.Atlas
-	(*Timesheet)(nil),    // 24: kedge.Timesheet
+	(*Keeping)(nil),      // 20: kedge.Keeping
+	(*Zoning)(nil),       // 21: kedge.Zoning
+	(*UnknownPins)(nil),  // 22: kedge.UnknownPins
+	(*Handover)(nil),     // 23: kedge.Handover
+	(*Lease)(nil),        // 24: kedge.Lease
+	(*Atlas)(nil),        // 25: kedge.Atlas
+	(*Timesheet)(nil),    // 26: kedge.Timesheet
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
@@ -2850,7 +2955,7 @@ var file_record_proto_depIdxs = []int32{
 	12, // 10: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
 	13, // 11: kedge.Record.missed_pins:type_name -> kedge.MissedPin
 	3,  // 12: kedge.Record.versions:type_name -> kedge.Versions
-	23, // 13: kedge.Record.atlas:type_name -> kedge.Atlas
+	25, // 13: kedge.Record.atlas:type_name -> kedge.Atlas
 	4,  // 14: kedge.Record.floats:type_name -> kedge.Floats
 	5,  // 15: kedge.Record.blow_ups:type_name -> kedge.BlowUp
 	6,  // 16: kedge.Record.holds:type_name -> kedge.Hold
@@ -2869,16 +2974,18 @@ var file_record_proto_depIdxs = []int32{
 	16, // 29: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
 	17, // 30: kedge.Ledger.epochs:type_name -> kedge.Epoch
 	11, // 31: kedge.Ledger.recovered:type_name -> kedge.Gap
-	20, // 32: kedge.Ledger.unknown_pins:type_name -> kedge.UnknownPins
+	22, // 32: kedge.Ledger.unknown_pins:type_name -> kedge.UnknownPins
 	18, // 33: kedge.Ledger.patrol:type_name -> kedge.Patrol
-	24, // 34: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
-	21, // 35: kedge.Ledger.handover:type_name -> kedge.Handover
-	24, // 36: kedge.Lease.timesheet:type_name -> kedge.Timesheet
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	26, // 34: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
+	23, // 35: kedge.Ledger.handover:type_name -> kedge.Handover
+	20, // 36: kedge.Ledger.keeping:type_name -> kedge.Keeping
+	21, // 37: kedge.Keeping.zoning:type_name -> kedge.Zoning
+	26, // 38: kedge.Lease.timesheet:type_name -> kedge.Timesheet
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2895,7 +3002,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -127,6 +127,9 @@ func (l *Lobby) giveUp(status *pb.Status, waited time.Duration) Entry {
 	if up, all := len(facts.Waiting(status, l.shape.Allocation)), len(l.shape.Names); facts.HeldBy(status, l.from) && up < all-l.config.Spares {
 		return stopped("after %v, only %d of these %d nodes' agents have reached %s, so the job stays there", waited, up, all, l.from)
 	}
+	if l.fromKeepers && status == nil {
+		return stopped("waited %v for the keepers of %s, which do not answer, and may have checkpoints that the store lacks; to go on without those, end that job, and run again", waited, l.from)
+	}
 	return stopped("waited %v for %s to hand the job over. Its model may still run; once you know that it has ended, run again without --take-over",
 		waited, cmp.Or(l.from, "another allocation"))
 }

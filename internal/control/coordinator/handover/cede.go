@@ -39,6 +39,9 @@ func (h *Handover) Cede(command *pb.Command) func() (done bool, err error) {
 			return false, nil
 		}
 		cession := &pb.Cession{To: command.To, Kept: h.cat.History().OnNodesOnly(), Saved: h.cat.HasSaved}
+		if h.bids[command.To] != nil {
+			cession.Keeping = &pb.Keeping{}
+		}
 		if candidates := h.cat.Candidates(); len(candidates) > 0 {
 			cession.Newest = candidates[0].Record.Id
 		}
