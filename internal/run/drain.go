@@ -153,7 +153,7 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo
 		defer close(watched)
 		stalled(r.watchDrain(moving))
 	}()
-	answer, err := leader.Do(moving, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	answer, err := leader.Do(moving, &pb.Command{Verb: pb.Command_DRAIN, Wait: true, Last: r.site.agents != nil})
 	if err == nil && clean {
 		if _, uncleaned := leader.Do(moving, &pb.Command{Verb: pb.Command_CLEAN}); uncleaned != nil {
 			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("the nodes' disks were not freed: %v", cmp.Or(context.Cause(moving), uncleaned))})

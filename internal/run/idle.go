@@ -55,7 +55,7 @@ func DrainOrphaned(ctx context.Context, store string, inTouch func(context.Conte
 		}
 	}()
 	for {
-		err := ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+		err := ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true, Last: true})
 		hopeless := errcode.CodeOf(err) == errcode.Lost || errcode.CodeOf(err) == errcode.Unreachable || !isOutage(err) // if that is the leader's word
 		if err == nil || hopeless && nothingMayReturn(ctx, statusWithin(ctx, store, waits.OustWait)) || !rpc.Sleep(ctx, waits.RetryEvery) {
 			return

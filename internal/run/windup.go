@@ -139,7 +139,7 @@ func (a TetheredAgent) drain(ctx context.Context, status *pb.Status) chan struct
 		if status.TooFewNodes && !status.Gathering && status.HaltUnixMs != 0 {
 			_ = recoverWithSurvivors(ctx, a.Store) // the next status shows whether it has worked
 		}
-		_ = ask(ctx, a.Store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true}) // likewise
+		_ = ask(ctx, a.Store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true, Last: !status.Supervised}) // likewise
 	}()
 	return answered
 }

@@ -15,6 +15,8 @@ type Limits struct {
 	Durable retention.Rule
 	Pins    []uint64 // that count beside the catalog's own; see PinsInDoubt
 	Tight   bool     // the nodes have no room for the end of a round beside the last saved; see Carried
+
+	Verifying []uint64 // the durable ones whose files are being read
 }
 
 // Retention is what garbage collection must leave.
@@ -33,6 +35,7 @@ type Retention struct {
 type reasons struct {
 	id                                                                                 uint64
 	lastSaved, lastDurable, pinned, owed, draining, restoring, calm, endsRound, spared bool
+	verifying                                                                          bool
 }
 
 // Why returns each reason for which a checkpoint stays.
@@ -60,6 +63,7 @@ func (r Retention) Why(id uint64) (all []string) {
 	because(why.owed, "owed to the store")
 	because(why.draining, "draining")
 	because(why.restoring, "restoring")
+	because(why.verifying, "being verified")
 	return all
 }
 
@@ -130,7 +134,7 @@ func (c Policy) Retained(limits Limits, whole Whole) Retention {
 			lastDurable: k.InStore() && durable < limits.Durable.Last,
 			pinned:      c.cat().Pinned(id) || slices.Contains(limits.Pins, id),
 			draining:    id == c.Drain.Id && (held || k.InStore()) || c.cat().Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
-			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
+			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id), verifying: slices.Contains(limits.Verifying, id),
 		}
 		if (why.lastSaved || why.lastDurable) && alive(k) && len(namesOf(k)) > 1 {
 			for _, end := range rounds.before(k) {

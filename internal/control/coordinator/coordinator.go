@@ -180,6 +180,8 @@ func (c *Coordinator) serve() {
 	c.copies.TakeDamage()
 	c.tasks.Step()
 	c.tasks.GrantStore(c.beaten, c.restores.UnderWay)
+	c.work.ShareSlots()
+	c.inspector.StepChecks() // before the read-backs and the drain take the slots that have come free
 	c.confirmer.LearnNotices()
 	c.attempts.AnnounceStored()
 	c.confirmer.StepRecords()
@@ -190,7 +192,7 @@ func (c *Coordinator) serve() {
 	c.attempts.OwePins()
 	c.restores.Step(c.collector)
 	c.runs.StepVouch()
-	c.collector.Step()
+	c.collector.Step(c.inspector.Reading())
 	c.summarizer.Step(c.desk.RecordWishes())
 	c.work.StepFlaws()
 	c.work.StepDrain(c.desk.DrainWishes(), c.collector.SweepsBehind())

@@ -570,26 +570,27 @@ func (x *Settings) GetDurableWithinMs() int64 {
 }
 
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          []*RunReport           `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
-	Holdings      []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	Tasks         []*TaskReport          `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`                              // one for each task in the last Orders
-	Damage        []*Damage              `protobuf:"bytes,4,rep,name=damage,proto3" json:"damage,omitempty"`                            // listed until Orders.damage_seen covers it, and a copy here until it is mended or dropped
-	WantsStore    bool                   `protobuf:"varint,5,opt,name=wants_store,json=wantsStore,proto3" json:"wants_store,omitempty"` // a restore or a task has to read the store; see Orders.store_granted
-	Usage         *Usage                 `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
-	Misfit        *Misfit                `protobuf:"bytes,20,opt,name=misfit,proto3" json:"misfit,omitempty"`
-	LastCall      *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
-	DiskTrouble   string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"` // why the node does without its disk; empty while that is healthy
-	Signals       *Signals               `protobuf:"bytes,60,opt,name=signals,proto3" json:"signals,omitempty"`
-	Paths         []*Path                `protobuf:"bytes,140,rep,name=paths,proto3" json:"paths,omitempty"`                           // from those of Orders.sounded that have been heard, or are quiet
-	LateBeats     uint32                 `protobuf:"varint,141,opt,name=late_beats,json=lateBeats,proto3" json:"late_beats,omitempty"` // of the last eight, those for which the process woke late
-	Retired       *Retired               `protobuf:"bytes,160,opt,name=retired,proto3" json:"retired,omitempty"`
-	Endings       *Endings               `protobuf:"bytes,170,opt,name=endings,proto3" json:"endings,omitempty"`
-	Exam          *Exam                  `protobuf:"bytes,300,opt,name=exam,proto3" json:"exam,omitempty"` // the last
-	Memos         *MemoReport            `protobuf:"bytes,730,opt,name=memos,proto3" json:"memos,omitempty"`
-	Cached        []uint64               `protobuf:"fixed64,210,rep,packed,name=cached,proto3" json:"cached,omitempty"` // bundles that it has dropped and can still read; they count as no copies
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Runs               []*RunReport           `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	Holdings           []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	Tasks              []*TaskReport          `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`                                                            // one for each task in the last Orders
+	Damage             []*Damage              `protobuf:"bytes,4,rep,name=damage,proto3" json:"damage,omitempty"`                                                          // listed until Orders.damage_seen covers it, and a copy here until it is mended or dropped
+	WantsStore         bool                   `protobuf:"varint,5,opt,name=wants_store,json=wantsStore,proto3" json:"wants_store,omitempty"`                               // a restore or a task has to read the store; see Orders.store_granted
+	OnlyTasksWantStore bool                   `protobuf:"varint,800,opt,name=only_tasks_want_store,json=onlyTasksWantStore,proto3" json:"only_tasks_want_store,omitempty"` // with wants_store: no rank waits for those reads
+	Usage              *Usage                 `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
+	Misfit             *Misfit                `protobuf:"bytes,20,opt,name=misfit,proto3" json:"misfit,omitempty"`
+	LastCall           *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
+	DiskTrouble        string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"` // why the node does without its disk; empty while that is healthy
+	Signals            *Signals               `protobuf:"bytes,60,opt,name=signals,proto3" json:"signals,omitempty"`
+	Paths              []*Path                `protobuf:"bytes,140,rep,name=paths,proto3" json:"paths,omitempty"`                           // from those of Orders.sounded that have been heard, or are quiet
+	LateBeats          uint32                 `protobuf:"varint,141,opt,name=late_beats,json=lateBeats,proto3" json:"late_beats,omitempty"` // of the last eight, those for which the process woke late
+	Retired            *Retired               `protobuf:"bytes,160,opt,name=retired,proto3" json:"retired,omitempty"`
+	Endings            *Endings               `protobuf:"bytes,170,opt,name=endings,proto3" json:"endings,omitempty"`
+	Exam               *Exam                  `protobuf:"bytes,300,opt,name=exam,proto3" json:"exam,omitempty"` // the last
+	Memos              *MemoReport            `protobuf:"bytes,730,opt,name=memos,proto3" json:"memos,omitempty"`
+	Cached             []uint64               `protobuf:"fixed64,210,rep,packed,name=cached,proto3" json:"cached,omitempty"` // bundles that it has dropped and can still read; they count as no copies
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -653,6 +654,13 @@ func (x *Report) GetDamage() []*Damage {
 func (x *Report) GetWantsStore() bool {
 	if x != nil {
 		return x.WantsStore
+	}
+	return false
+}
+
+func (x *Report) GetOnlyTasksWantStore() bool {
+	if x != nil {
+		return x.OnlyTasksWantStore
 	}
 	return false
 }
@@ -3336,14 +3344,15 @@ const file_node_proto_rawDesc = "" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
 	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\x12+\n" +
-	"\x11durable_within_ms\x18\x90\x03 \x01(\x03R\x0fdurableWithinMs\"\x90\x05\n" +
+	"\x11durable_within_ms\x18\x90\x03 \x01(\x03R\x0fdurableWithinMs\"\xc4\x05\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x11.kedge.TaskReportR\x05tasks\x12%\n" +
 	"\x06damage\x18\x04 \x03(\v2\r.kedge.DamageR\x06damage\x12\x1f\n" +
 	"\vwants_store\x18\x05 \x01(\bR\n" +
-	"wantsStore\x12\"\n" +
+	"wantsStore\x122\n" +
+	"\x15only_tasks_want_store\x18\xa0\x06 \x01(\bR\x12onlyTasksWantStore\x12\"\n" +
 	"\x05usage\x18\x06 \x01(\v2\f.kedge.UsageR\x05usage\x12%\n" +
 	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\x12,\n" +
 	"\tlast_call\x18( \x01(\v2\x0f.kedge.LastCallR\blastCall\x12!\n" +

@@ -144,6 +144,7 @@ type Command struct {
 	Verb          Command_Verb           `protobuf:"varint,1,opt,name=verb,proto3,enum=kedge.Command_Verb" json:"verb,omitempty"`
 	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Wait          bool                   `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	Last          bool                   `protobuf:"varint,800,opt,name=last,proto3" json:"last,omitempty"`                            // DRAIN with wait: the agents end after it, so from its answer on nothing is pinned that the store lacks
 	AssumeDead    []string               `protobuf:"bytes,4,rep,name=assume_dead,json=assumeDead,proto3" json:"assume_dead,omitempty"` // nodes or domains, for PLAN_RESTORE
 	Brief         bool                   `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                            // STATUS without events
 	Step          *int64                 `protobuf:"varint,8,opt,name=step,proto3,oneof" json:"step,omitempty"`                        // ROLLBACK with no id: to the newest checkpoint of this step
@@ -215,6 +216,13 @@ func (x *Command) GetId() uint64 {
 func (x *Command) GetWait() bool {
 	if x != nil {
 		return x.Wait
+	}
+	return false
+}
+
+func (x *Command) GetLast() bool {
+	if x != nil {
+		return x.Last
 	}
 	return false
 }
@@ -653,6 +661,7 @@ type Answer struct {
 	Checkpoints   []*CheckpointInfo      `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // oldest first
 	Findings      []*Finding             `protobuf:"bytes,5,rep,name=findings,proto3" json:"findings,omitempty"`
 	Plan          *RestorePlan           `protobuf:"bytes,6,opt,name=plan,proto3" json:"plan,omitempty"`
+	Unchecked     []*CheckpointInfo      `protobuf:"bytes,800,rep,name=unchecked,proto3" json:"unchecked,omitempty"` // VERIFY: those that it has not read whole, since they came or went meanwhile
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +734,13 @@ func (x *Answer) GetFindings() []*Finding {
 func (x *Answer) GetPlan() *RestorePlan {
 	if x != nil {
 		return x.Plan
+	}
+	return nil
+}
+
+func (x *Answer) GetUnchecked() []*CheckpointInfo {
+	if x != nil {
+		return x.Unchecked
 	}
 	return nil
 }
@@ -902,11 +918,12 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\vblame.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xcf\a\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xe4\a\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x1f\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x13\n" +
+	"\x04last\x18\xa0\x06 \x01(\bR\x04last\x12\x1f\n" +
 	"\vassume_dead\x18\x04 \x03(\tR\n" +
 	"assumeDead\x12\x14\n" +
 	"\x05brief\x18\a \x01(\bR\x05brief\x12\x17\n" +
@@ -985,7 +1002,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x06launch\x18\xdc\x01 \x01(\tR\x06launch\x12#\n" +
 	"\rlaunch_age_ms\x18\xdd\x01 \x01(\x03R\vlaunchAgeMs\x12\x18\n" +
 	"\aleft_ms\x18\x88\x04 \x01(\x03R\x06leftMs\x12#\n" +
-	"\rlast_drain_ms\x18\x89\x04 \x01(\x03R\vlastDrainMs\"\xf1\x01\n" +
+	"\rlast_drain_ms\x18\x89\x04 \x01(\x03R\vlastDrainMs\"\xa7\x02\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +
@@ -993,7 +1010,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x06status\x18\x03 \x01(\v2\r.kedge.StatusR\x06status\x127\n" +
 	"\vcheckpoints\x18\x04 \x03(\v2\x15.kedge.CheckpointInfoR\vcheckpoints\x12*\n" +
 	"\bfindings\x18\x05 \x03(\v2\x0e.kedge.FindingR\bfindings\x12&\n" +
-	"\x04plan\x18\x06 \x01(\v2\x12.kedge.RestorePlanR\x04plan\"\x8d\x01\n" +
+	"\x04plan\x18\x06 \x01(\v2\x12.kedge.RestorePlanR\x04plan\x124\n" +
+	"\tunchecked\x18\xa0\x06 \x03(\v2\x15.kedge.CheckpointInfoR\tunchecked\"\x8d\x01\n" +
 	"\aFinding\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x12\x12\n" +
@@ -1049,12 +1067,13 @@ var file_operator_proto_depIdxs = []int32{
 	11, // 7: kedge.Answer.checkpoints:type_name -> kedge.CheckpointInfo
 	6,  // 8: kedge.Answer.findings:type_name -> kedge.Finding
 	7,  // 9: kedge.Answer.plan:type_name -> kedge.RestorePlan
-	12, // 10: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 10: kedge.Answer.unchecked:type_name -> kedge.CheckpointInfo
+	12, // 11: kedge.RestorePlan.tiers:type_name -> kedge.TierBytes
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }

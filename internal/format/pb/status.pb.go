@@ -74,69 +74,70 @@ func (NodeStatus_Verdict) EnumDescriptor() ([]byte, []int) {
 }
 
 type Status struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Regrouping      bool                   `protobuf:"varint,620,opt,name=regrouping,proto3" json:"regrouping,omitempty"` // living nodes may still be on their way to this leader
-	Epoch           uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Leader          string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	NowUnixMs       int64                  `protobuf:"varint,3,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
-	Waiting         string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"` // why the cluster cannot serve yet; empty when it can
-	StoreError      string                 `protobuf:"bytes,5,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
-	OnlyDrainFails  bool                   `protobuf:"varint,74,opt,name=only_drain_fails,json=onlyDrainFails,proto3" json:"only_drain_fails,omitempty"` // that error is of a checkpoint's file, and the leader's own work in the store succeeds
-	Job             string                 `protobuf:"bytes,6,opt,name=job,proto3" json:"job,omitempty"`
-	Nodes           []*NodeStatus          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Checkpoints     []*CheckpointInfo      `protobuf:"bytes,8,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	Run             *RunStatus             `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
-	Drain           *DrainStatus           `protobuf:"bytes,10,opt,name=drain,proto3" json:"drain,omitempty"`
-	Totals          *Totals                `protobuf:"bytes,11,opt,name=totals,proto3" json:"totals,omitempty"`
-	Events          []*Event               `protobuf:"bytes,12,rep,name=events,proto3" json:"events,omitempty"` // the most recent of this epoch, oldest first
-	Settings        *Settings              `protobuf:"bytes,13,opt,name=settings,proto3" json:"settings,omitempty"`
-	IntervalMs      int64                  `protobuf:"varint,14,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`                  // as advised
-	Floor           uint64                 `protobuf:"varint,15,opt,name=floor,proto3" json:"floor,omitempty"`                                              // no restore takes an older checkpoint, even after the loss of all nodes
-	Choice          uint64                 `protobuf:"varint,210,opt,name=choice,proto3" json:"choice,omitempty"`                                           // the checkpoint that a restore would take now, or 0 if it would take none
-	EventsAfter     uint64                 `protobuf:"varint,16,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`               // the serial of the newest event that is no longer kept
-	VerifyBytesDone int64                  `protobuf:"varint,17,opt,name=verify_bytes_done,json=verifyBytesDone,proto3" json:"verify_bytes_done,omitempty"` // over all copies that open VERIFY commands read
-	VerifyBytes     int64                  `protobuf:"varint,18,opt,name=verify_bytes,json=verifyBytes,proto3" json:"verify_bytes,omitempty"`
-	Notice          *Notice                `protobuf:"bytes,19,opt,name=notice,proto3" json:"notice,omitempty"`                                                // added from the store by the command that asked
-	Refusal         string                 `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"`                                              // why a run that has ranks on the nodes may not begin
-	MissedPins      []*MissedPin           `protobuf:"bytes,40,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`                      // of the whole job, until their steps are pinned or they are given up
-	FencedRuns      []string               `protobuf:"bytes,41,rep,name=fenced_runs,json=fencedRuns,proto3" json:"fenced_runs,omitempty"`                      // that still have ranks, but can save nothing more
-	Outputs         bool                   `protobuf:"varint,120,opt,name=outputs,proto3" json:"outputs,omitempty"`                                            // the newest saved checkpoint has some
-	HaltUnixMs      int64                  `protobuf:"varint,70,opt,name=halt_unix_ms,json=haltUnixMs,proto3" json:"halt_unix_ms,omitempty"`                   // when this leader last took a HALT that no rank could hear
-	HeardHaltUnixMs int64                  `protobuf:"varint,72,opt,name=heard_halt_unix_ms,json=heardHaltUnixMs,proto3" json:"heard_halt_unix_ms,omitempty"`  // when it last took one that ranks could
-	NewestCall      *LastCall              `protobuf:"bytes,73,opt,name=newest_call,json=newestCall,proto3" json:"newest_call,omitempty"`                      // the one that made the last of checkpoints, unless that is lost; it has no outcome
-	Halts           uint64                 `protobuf:"varint,71,opt,name=halts,proto3" json:"halts,omitempty"`                                                 // as in Ledger, so it outlasts an epoch
-	Gathering       bool                   `protobuf:"varint,50,opt,name=gathering,proto3" json:"gathering,omitempty"`                                         // the leader is new, and may not have heard from all nodes that are up
-	TooFewNodes     bool                   `protobuf:"varint,54,opt,name=too_few_nodes,json=tooFewNodes,proto3" json:"too_few_nodes,omitempty"`                // the cluster cannot serve unless more of them return
-	FirstSave       bool                   `protobuf:"varint,51,opt,name=first_save,json=firstSave,proto3" json:"first_save,omitempty"`                        // the job's first checkpoint is listed once the store log has heard of it
-	RanksWaiting    uint32                 `protobuf:"varint,52,opt,name=ranks_waiting,json=ranksWaiting,proto3" json:"ranks_waiting,omitempty"`               // connected and active, in runs that have not begun in this epoch
-	UnansweredMs    int64                  `protobuf:"varint,53,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`               // for this long, some node has owed the leader an answer
-	UnheardMs       int64                  `protobuf:"varint,55,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`                        // every node that is up has been heard from within this time
-	Fork            string                 `protobuf:"bytes,91,opt,name=fork,proto3" json:"fork,omitempty"`                                                    // asks the operator to choose between the store's history and the nodes'; restores fail until then
-	EpochNonce      uint64                 `protobuf:"fixed64,92,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`                    // tells two epochs of one number apart, as after a backup is put back
-	RollingBack     bool                   `protobuf:"varint,90,opt,name=rolling_back,json=rollingBack,proto3" json:"rolling_back,omitempty"`                  // a rollback has yet to take effect, and no restore begins before then
-	PatrolWaitMs    int64                  `protobuf:"varint,100,opt,name=patrol_wait_ms,json=patrolWaitMs,proto3" json:"patrol_wait_ms,omitempty"`            // for this long, the leader has been looking for the same few kept files
-	Survival        *Survival              `protobuf:"bytes,240,opt,name=survival,proto3" json:"survival,omitempty"`                                           // of the checkpoint that a restore would take, if there is one
-	MemoryNote      string                 `protobuf:"bytes,130,opt,name=memory_note,json=memoryNote,proto3" json:"memory_note,omitempty"`                     // why diskless nodes cannot save every call in two domains, and what that costs
-	MemoryMode      *uint32                `protobuf:"varint,131,opt,name=memory_mode,json=memoryMode,proto3,oneof" json:"memory_mode,omitempty"`              // a need.Mode; unset until this leader has chosen one
-	Timesheet       *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                                         // unset until a run has begun
-	StoreSilentMs   int64                  `protobuf:"varint,151,opt,name=store_silent_ms,json=storeSilentMs,proto3" json:"store_silent_ms,omitempty"`         // for this long the store has not answered, if that is longer than a busy one takes
-	StoreFreeBytes  *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"` // added by the command that asked; unset if the store cannot tell
-	Supervised      bool                   `protobuf:"varint,180,opt,name=supervised,proto3" json:"supervised,omitempty"`                                      // a `kedge run` has lately asked for the status
-	Allocation      string                 `protobuf:"bytes,140,opt,name=allocation,proto3" json:"allocation,omitempty"`                                       // that has the job
-	Successors      []*Successor           `protobuf:"bytes,141,rep,name=successors,proto3" json:"successors,omitempty"`                                       // by name
-	Handover        *HandoverStatus        `protobuf:"bytes,142,opt,name=handover,proto3" json:"handover,omitempty"`                                           // set until the store log has released the donors
-	MissedDonors    []string               `protobuf:"bytes,149,rep,name=missed_donors,json=missedDonors,proto3" json:"missed_donors,omitempty"`               // as in Ledger
-	UnsupervisedMs  int64                  `protobuf:"varint,200,opt,name=unsupervised_ms,json=unsupervisedMs,proto3" json:"unsupervised_ms,omitempty"`        // since a `kedge run` last asked for the status, or since this leader began
-	FailuresInARow  uint32                 `protobuf:"varint,201,opt,name=failures_in_a_row,json=failuresInARow,proto3" json:"failures_in_a_row,omitempty"`    // as in Launcher
-	Blames          []*Blame               `protobuf:"bytes,300,rep,name=blames,proto3" json:"blames,omitempty"`                                               // likewise
-	BoundSize       uint32                 `protobuf:"varint,302,opt,name=bound_size,json=boundSize,proto3" json:"bound_size,omitempty"`                       // the only number of ranks that can go on with the saved job; 0 if any can
-	Undescribed     string                 `protobuf:"bytes,303,opt,name=undescribed,proto3" json:"undescribed,omitempty"`                                     // as in Orders
-	RelaunchUnixMs  int64                  `protobuf:"varint,301,opt,name=relaunch_unix_ms,json=relaunchUnixMs,proto3" json:"relaunch_unix_ms,omitempty"`      // when a leader of this epoch last took a RELAUNCH
-	StartBarred     string                 `protobuf:"bytes,202,opt,name=start_barred,json=startBarred,proto3" json:"start_barred,omitempty"`                  // why the next agents would refuse to start; added by the command that asked
-	Keepers         *KeepersStatus         `protobuf:"bytes,500,opt,name=keepers,proto3" json:"keepers,omitempty"`                                             // set while the job is on keepers, or on its way to them
-	ShrinkPrice     *ShrinkPrice           `protobuf:"bytes,501,opt,name=shrink_price,json=shrinkPrice,proto3" json:"shrink_price,omitempty"`                  // set while somebody waits for a drain
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Regrouping       bool                   `protobuf:"varint,620,opt,name=regrouping,proto3" json:"regrouping,omitempty"` // living nodes may still be on their way to this leader
+	Epoch            uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Leader           string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	NowUnixMs        int64                  `protobuf:"varint,3,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	Waiting          string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"` // why the cluster cannot serve yet; empty when it can
+	StoreError       string                 `protobuf:"bytes,5,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
+	OnlyDrainFails   bool                   `protobuf:"varint,74,opt,name=only_drain_fails,json=onlyDrainFails,proto3" json:"only_drain_fails,omitempty"` // that error is of a checkpoint's file, and the leader's own work in the store succeeds
+	Job              string                 `protobuf:"bytes,6,opt,name=job,proto3" json:"job,omitempty"`
+	Nodes            []*NodeStatus          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Checkpoints      []*CheckpointInfo      `protobuf:"bytes,8,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Run              *RunStatus             `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
+	Drain            *DrainStatus           `protobuf:"bytes,10,opt,name=drain,proto3" json:"drain,omitempty"`
+	Totals           *Totals                `protobuf:"bytes,11,opt,name=totals,proto3" json:"totals,omitempty"`
+	Events           []*Event               `protobuf:"bytes,12,rep,name=events,proto3" json:"events,omitempty"` // the most recent of this epoch, oldest first
+	Settings         *Settings              `protobuf:"bytes,13,opt,name=settings,proto3" json:"settings,omitempty"`
+	IntervalMs       int64                  `protobuf:"varint,14,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`                  // as advised
+	Floor            uint64                 `protobuf:"varint,15,opt,name=floor,proto3" json:"floor,omitempty"`                                              // no restore takes an older checkpoint, even after the loss of all nodes
+	Choice           uint64                 `protobuf:"varint,210,opt,name=choice,proto3" json:"choice,omitempty"`                                           // the checkpoint that a restore would take now, or 0 if it would take none
+	EventsAfter      uint64                 `protobuf:"varint,16,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`               // the serial of the newest event that is no longer kept
+	VerifyBytesDone  int64                  `protobuf:"varint,17,opt,name=verify_bytes_done,json=verifyBytesDone,proto3" json:"verify_bytes_done,omitempty"` // over all copies that open VERIFY commands read
+	VerifyBytes      int64                  `protobuf:"varint,18,opt,name=verify_bytes,json=verifyBytes,proto3" json:"verify_bytes,omitempty"`
+	StoreUpkeepBytes int64                  `protobuf:"varint,800,opt,name=store_upkeep_bytes,json=storeUpkeepBytes,proto3" json:"store_upkeep_bytes,omitempty"` // that nodes have read back from the store or written there again, under this leader; a retry adds none
+	Notice           *Notice                `protobuf:"bytes,19,opt,name=notice,proto3" json:"notice,omitempty"`                                                 // added from the store by the command that asked
+	Refusal          string                 `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"`                                               // why a run that has ranks on the nodes may not begin
+	MissedPins       []*MissedPin           `protobuf:"bytes,40,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`                       // of the whole job, until their steps are pinned or they are given up
+	FencedRuns       []string               `protobuf:"bytes,41,rep,name=fenced_runs,json=fencedRuns,proto3" json:"fenced_runs,omitempty"`                       // that still have ranks, but can save nothing more
+	Outputs          bool                   `protobuf:"varint,120,opt,name=outputs,proto3" json:"outputs,omitempty"`                                             // the newest saved checkpoint has some
+	HaltUnixMs       int64                  `protobuf:"varint,70,opt,name=halt_unix_ms,json=haltUnixMs,proto3" json:"halt_unix_ms,omitempty"`                    // when this leader last took a HALT that no rank could hear
+	HeardHaltUnixMs  int64                  `protobuf:"varint,72,opt,name=heard_halt_unix_ms,json=heardHaltUnixMs,proto3" json:"heard_halt_unix_ms,omitempty"`   // when it last took one that ranks could
+	NewestCall       *LastCall              `protobuf:"bytes,73,opt,name=newest_call,json=newestCall,proto3" json:"newest_call,omitempty"`                       // the one that made the last of checkpoints, unless that is lost; it has no outcome
+	Halts            uint64                 `protobuf:"varint,71,opt,name=halts,proto3" json:"halts,omitempty"`                                                  // as in Ledger, so it outlasts an epoch
+	Gathering        bool                   `protobuf:"varint,50,opt,name=gathering,proto3" json:"gathering,omitempty"`                                          // the leader is new, and may not have heard from all nodes that are up
+	TooFewNodes      bool                   `protobuf:"varint,54,opt,name=too_few_nodes,json=tooFewNodes,proto3" json:"too_few_nodes,omitempty"`                 // the cluster cannot serve unless more of them return
+	FirstSave        bool                   `protobuf:"varint,51,opt,name=first_save,json=firstSave,proto3" json:"first_save,omitempty"`                         // the job's first checkpoint is listed once the store log has heard of it
+	RanksWaiting     uint32                 `protobuf:"varint,52,opt,name=ranks_waiting,json=ranksWaiting,proto3" json:"ranks_waiting,omitempty"`                // connected and active, in runs that have not begun in this epoch
+	UnansweredMs     int64                  `protobuf:"varint,53,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`                // for this long, some node has owed the leader an answer
+	UnheardMs        int64                  `protobuf:"varint,55,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`                         // every node that is up has been heard from within this time
+	Fork             string                 `protobuf:"bytes,91,opt,name=fork,proto3" json:"fork,omitempty"`                                                     // asks the operator to choose between the store's history and the nodes'; restores fail until then
+	EpochNonce       uint64                 `protobuf:"fixed64,92,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`                     // tells two epochs of one number apart, as after a backup is put back
+	RollingBack      bool                   `protobuf:"varint,90,opt,name=rolling_back,json=rollingBack,proto3" json:"rolling_back,omitempty"`                   // a rollback has yet to take effect, and no restore begins before then
+	PatrolWaitMs     int64                  `protobuf:"varint,100,opt,name=patrol_wait_ms,json=patrolWaitMs,proto3" json:"patrol_wait_ms,omitempty"`             // for this long, the leader has been looking for the same few kept files
+	Survival         *Survival              `protobuf:"bytes,240,opt,name=survival,proto3" json:"survival,omitempty"`                                            // of the checkpoint that a restore would take, if there is one
+	MemoryNote       string                 `protobuf:"bytes,130,opt,name=memory_note,json=memoryNote,proto3" json:"memory_note,omitempty"`                      // why diskless nodes cannot save every call in two domains, and what that costs
+	MemoryMode       *uint32                `protobuf:"varint,131,opt,name=memory_mode,json=memoryMode,proto3,oneof" json:"memory_mode,omitempty"`               // a need.Mode; unset until this leader has chosen one
+	Timesheet        *Timesheet             `protobuf:"bytes,150,opt,name=timesheet,proto3" json:"timesheet,omitempty"`                                          // unset until a run has begun
+	StoreSilentMs    int64                  `protobuf:"varint,151,opt,name=store_silent_ms,json=storeSilentMs,proto3" json:"store_silent_ms,omitempty"`          // for this long the store has not answered, if that is longer than a busy one takes
+	StoreFreeBytes   *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"`  // added by the command that asked; unset if the store cannot tell
+	Supervised       bool                   `protobuf:"varint,180,opt,name=supervised,proto3" json:"supervised,omitempty"`                                       // a `kedge run` has lately asked for the status
+	Allocation       string                 `protobuf:"bytes,140,opt,name=allocation,proto3" json:"allocation,omitempty"`                                        // that has the job
+	Successors       []*Successor           `protobuf:"bytes,141,rep,name=successors,proto3" json:"successors,omitempty"`                                        // by name
+	Handover         *HandoverStatus        `protobuf:"bytes,142,opt,name=handover,proto3" json:"handover,omitempty"`                                            // set until the store log has released the donors
+	MissedDonors     []string               `protobuf:"bytes,149,rep,name=missed_donors,json=missedDonors,proto3" json:"missed_donors,omitempty"`                // as in Ledger
+	UnsupervisedMs   int64                  `protobuf:"varint,200,opt,name=unsupervised_ms,json=unsupervisedMs,proto3" json:"unsupervised_ms,omitempty"`         // since a `kedge run` last asked for the status, or since this leader began
+	FailuresInARow   uint32                 `protobuf:"varint,201,opt,name=failures_in_a_row,json=failuresInARow,proto3" json:"failures_in_a_row,omitempty"`     // as in Launcher
+	Blames           []*Blame               `protobuf:"bytes,300,rep,name=blames,proto3" json:"blames,omitempty"`                                                // likewise
+	BoundSize        uint32                 `protobuf:"varint,302,opt,name=bound_size,json=boundSize,proto3" json:"bound_size,omitempty"`                        // the only number of ranks that can go on with the saved job; 0 if any can
+	Undescribed      string                 `protobuf:"bytes,303,opt,name=undescribed,proto3" json:"undescribed,omitempty"`                                      // as in Orders
+	RelaunchUnixMs   int64                  `protobuf:"varint,301,opt,name=relaunch_unix_ms,json=relaunchUnixMs,proto3" json:"relaunch_unix_ms,omitempty"`       // when a leader of this epoch last took a RELAUNCH
+	StartBarred      string                 `protobuf:"bytes,202,opt,name=start_barred,json=startBarred,proto3" json:"start_barred,omitempty"`                   // why the next agents would refuse to start; added by the command that asked
+	Keepers          *KeepersStatus         `protobuf:"bytes,500,opt,name=keepers,proto3" json:"keepers,omitempty"`                                              // set while the job is on keepers, or on its way to them
+	ShrinkPrice      *ShrinkPrice           `protobuf:"bytes,501,opt,name=shrink_price,json=shrinkPrice,proto3" json:"shrink_price,omitempty"`                   // set while somebody waits for a drain
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -312,6 +313,13 @@ func (x *Status) GetVerifyBytesDone() int64 {
 func (x *Status) GetVerifyBytes() int64 {
 	if x != nil {
 		return x.VerifyBytes
+	}
+	return 0
+}
+
+func (x *Status) GetStoreUpkeepBytes() int64 {
+	if x != nil {
+		return x.StoreUpkeepBytes
 	}
 	return 0
 }
@@ -2024,7 +2032,7 @@ type Event struct {
 	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	UnixMs int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// One of epoch, run, saved, skipped, drain, durable, lost, found, restore, restore-failed, fall-back, overtaken,
-	// node-down, node-up, sick, well, store-down, store-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, relaunch, requeue, shrink, blow-up, keep.
+	// node-down, node-up, sick, well, store-down, store-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, relaunch, requeue, ending, shrink, blow-up, keep.
 	Kind          string     `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Id            uint64     `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
 	Step          int64      `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`
@@ -2182,7 +2190,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xda\x11\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\x89\x12\n" +
 	"\x06Status\x12\x1f\n" +
 	"\n" +
 	"regrouping\x18\xec\x04 \x01(\bR\n" +
@@ -2209,7 +2217,8 @@ const file_status_proto_rawDesc = "" +
 	"\x06choice\x18\xd2\x01 \x01(\x04R\x06choice\x12!\n" +
 	"\fevents_after\x18\x10 \x01(\x04R\veventsAfter\x12*\n" +
 	"\x11verify_bytes_done\x18\x11 \x01(\x03R\x0fverifyBytesDone\x12!\n" +
-	"\fverify_bytes\x18\x12 \x01(\x03R\vverifyBytes\x12%\n" +
+	"\fverify_bytes\x18\x12 \x01(\x03R\vverifyBytes\x12-\n" +
+	"\x12store_upkeep_bytes\x18\xa0\x06 \x01(\x03R\x10storeUpkeepBytes\x12%\n" +
 	"\x06notice\x18\x13 \x01(\v2\r.kedge.NoticeR\x06notice\x12\x18\n" +
 	"\arefusal\x18\x14 \x01(\tR\arefusal\x121\n" +
 	"\vmissed_pins\x18( \x03(\v2\x10.kedge.MissedPinR\n" +

@@ -10,7 +10,7 @@ import (
 
 // Headway tells when the cluster last moved bytes for the job. Every wait for the cluster counts from then.
 type Headway struct {
-	counts [4]int64
+	counts [5]int64
 	moved  time.Time
 
 	drain    uint64 // the one under way
@@ -30,7 +30,7 @@ func (h *Headway) Update(now time.Time, status *pb.Status) {
 	retrying := (h.failing || status.StoreError != "") && d.GetId() != 0 && d.BytesDone <= h.furthest
 	h.failing, h.furthest = status.StoreError != "", max(h.furthest, d.GetBytesDone())
 	drained := int64(status.Totals.GetDurable()) // each of many small drains may show the same bytes
-	for i, count := range [...]int64{status.Run.GetProgress(), d.GetBytesDone(), drained, status.VerifyBytesDone} {
+	for i, count := range [...]int64{status.Run.GetProgress(), d.GetBytesDone(), drained, status.VerifyBytesDone, status.StoreUpkeepBytes} {
 		if count > 0 && count != h.counts[i] && !retrying {
 			h.moved = now
 		}

@@ -41,10 +41,10 @@ type Sources struct {
 	places                 sync.Map // of holdings.Turns, by place
 
 	// The board's lock guards what follows.
-	storeWants int
-	filling    map[tier.Key]bool                   // shards on their way into memory
-	ahead      map[string]*Known                   // of the bundles that were read ahead, by root
-	guessing   map[*Reader]context.CancelCauseFunc // those that read ahead now
+	restoreWants, taskWants int                                 // readers that want the store
+	filling                 map[tier.Key]bool                   // shards on their way into memory
+	ahead                   map[string]*Known                   // of the bundles that were read ahead, by root
+	guessing                map[*Reader]context.CancelCauseFunc // those that read ahead now
 }
 
 // New returns the sources of the node that has held.
@@ -58,5 +58,6 @@ func New(held *holdings.Set, shared store.Store, patience time.Duration) *Source
 
 // Report adds the node's use of the store. The caller holds the board's lock.
 func (src *Sources) Report(report *pb.Report) {
-	report.WantsStore, report.Usage.StoreRead = src.storeWants > 0, src.StoreRead.Load()
+	report.WantsStore, report.Usage.StoreRead = src.restoreWants+src.taskWants > 0, src.StoreRead.Load()
+	report.OnlyTasksWantStore = report.WantsStore && src.restoreWants == 0
 }

@@ -28,10 +28,14 @@ func (r *Reader) wantStore(want bool) {
 		return
 	}
 	r.wantsStore = want
+	wants := &r.src.restoreWants
+	if r.Background {
+		wants = &r.src.taskWants
+	}
 	if want {
-		r.src.storeWants++
+		*wants++
 	} else {
-		r.src.storeWants--
+		*wants--
 	}
 	r.src.Notify()
 }

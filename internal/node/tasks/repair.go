@@ -62,7 +62,7 @@ func (t *task) fetch(ctx context.Context) (err error) {
 	return in.Seal(ctx, x)
 }
 
-// yieldWhileStalled keeps a fetch that waits for its disk from counting as a reader of the store, since no drain starts beside one.
+// yieldWhileStalled keeps a fetch that waits for its disk from holding a turn at the store, which other nodes may need.
 // A disk that hangs keeps the fetch even after it is cancelled.
 func (t *task) yieldWhileStalled(ctx context.Context) {
 	for {

@@ -34,6 +34,7 @@ func (c *Console) Verify(ctx context.Context, id uint64, storeOnly bool) error {
 	}
 	return cmp.Or(c.print(map[string]any{
 		"ok": verdict == nil, "checkpoints": plainjson.Array(answer.Checkpoints), "findings": plainjson.Array(answer.Findings),
+		"unchecked": plainjson.Array(answer.Unchecked),
 	}, verifyText(answer)), verdict)
 }
 
@@ -142,6 +143,8 @@ func judge(answer *pb.Answer) error {
 		return errcode.New(errcode.Lost, "%s not mended; with its agents running, a node's good copy can mend another, and %s", health.Count(left, "finding"), next)
 	case unread > 0:
 		return errcode.New(errcode.Unreachable, "no damage was found, but %s could not be read; verify again once `kedge status` shows the nodes and the store to be well", health.Count(unread, "file"))
+	case len(answer.Checkpoints) == 0 && len(answer.Unchecked) > 0:
+		return errcode.New(errcode.Unreachable, "no checkpoint was read whole, since the job deletes them sooner than they can be read; pin one, and verify that")
 	}
 	return nil
 }
@@ -163,6 +166,9 @@ func verifyText(answer *pb.Answer) string {
 			verdicts[k.Id] = "is lost"
 		}
 		out.WriteString(line("%s %s", named(k), cmp.Or(verdicts[k.Id], "is intact")))
+	}
+	for _, k := range answer.Unchecked {
+		out.WriteString(line("%s was not checked, since it was saved or deleted meanwhile", named(k)))
 	}
 	return cmp.Or(out.String(), "There are no checkpoints.\n")
 }

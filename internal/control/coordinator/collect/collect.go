@@ -70,8 +70,8 @@ func New(
 	return co
 }
 
-// Step applies retention, and works out which bundles stay on the nodes.
-func (co *Collector) Step() {
+// Step applies retention, and works out which bundles stay on the nodes. It takes the checkpoints that a verify is reading.
+func (co *Collector) Step(verifying []uint64) {
 	// Until the store log has a reset, a later epoch would go on from what the nodes hold.
 	if co.fleet.JudgeBehind() || co.cat.Stored.ResetAt != co.cat.Next.ResetAt {
 		co.copies.KeepAll()
@@ -88,7 +88,7 @@ func (co *Collector) Step() {
 	if entry := co.cat.Policy().Unthinning(); entry != nil {
 		co.term.Log(entry)
 	}
-	retention := co.retention()
+	retention := co.retention(verifying)
 	co.fitRecords(retention.Local)
 	co.kept = retention
 	co.thinDrain()

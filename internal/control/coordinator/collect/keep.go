@@ -41,9 +41,9 @@ func (co *Collector) extendRule() {
 	}
 }
 
-func (co *Collector) retention() catalog.Retention {
+func (co *Collector) retention(verifying []uint64) catalog.Retention {
 	policy := co.cat.Policy()
-	limits := catalog.Limits{Saved: co.fleet.Keep(), Durable: co.rule().Union(policy.LoggedRule()), Pins: policy.PinsInDoubt(), Tight: co.tight}
+	limits := catalog.Limits{Saved: co.fleet.Keep(), Durable: co.rule().Union(policy.LoggedRule()), Pins: policy.PinsInDoubt(), Tight: co.tight, Verifying: verifying}
 	return policy.Retained(limits, func(k *pb.Checkpoint) bool {
 		return co.copies.Whole(k) && !co.cat.Withheld(k.Record.Id) && (k.Durable() || co.confirmer.Recorded(k))
 	})

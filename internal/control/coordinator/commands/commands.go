@@ -65,6 +65,7 @@ type Desk struct {
 	heardHaltUnixMs int64
 	relaunchUnixMs  int64
 	requeuer        string // the `kedge run` that has had its last look for a halt, until another comes
+	ending          bool   // the last drain is over, and no run has begun since
 }
 
 // New returns the Desk of a new leader.
@@ -80,7 +81,9 @@ func New(
 		d.heedHalt(e)
 		d.heedRequeue(e)
 		d.heedRelaunch(e)
+		d.heedEnding(e)
 	}
+	tm.Watch(func(entry *pb.Entry) { d.heedEnding(entry.GetEvent()) })
 	return d
 }
 
@@ -151,7 +154,7 @@ func (d *Desk) awaitsRecord(r *request, k *pb.Checkpoint) bool {
 func (d *Desk) fullStatus(brief bool) *pb.Status {
 	s := d.reporter.Status(brief)
 	s.HaltUnixMs, s.HeardHaltUnixMs, s.Halts = d.haltUnixMs, d.heardHaltUnixMs, d.cat.Next.Halts
-	s.RelaunchUnixMs = d.relaunchUnixMs
+	s.RelaunchUnixMs, s.StoreUpkeepBytes = d.relaunchUnixMs, d.tasks.UpkeepBytes()
 	if n := len(s.Checkpoints); n > 0 && s.Checkpoints[n-1].State != pb.StateLost {
 		r := d.cat.Find(s.Checkpoints[n-1].Id).GetRecord()
 		s.NewestCall = &pb.LastCall{Run: r.GetRunId(), Seq: r.GetSeq()}
@@ -255,7 +258,7 @@ func (d *Desk) start(r *request) (poll, error) {
 	case pb.Command_PIN, pb.Command_UNPIN, pb.Command_ROLLBACK, pb.Command_RESET, pb.Command_KEEP:
 		return d.change(command)
 	case pb.Command_DRAIN:
-		return d.drain(r), nil
+		return d.thenEnd(r, d.drain(r)), nil
 	case pb.Command_CLEAN:
 		return d.clean(r), nil
 	case pb.Command_VERIFY:
@@ -327,6 +330,9 @@ func (d *Desk) change(command *pb.Command) (poll, error) {
 	}
 	change, err := d.cat.Decide(command, d.reach())
 	if err != nil {
+		return nil, err
+	}
+	if err := d.refuseLatePins(change); err != nil {
 		return nil, err
 	}
 	if change.EndsRun {

@@ -10,7 +10,10 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// verify first looks for what was lost, and then reads every copy of the rest.
+// verifyTries bounds how often a verify begins anew with the checkpoints that have come, if all that it meant to read have gone.
+const verifyTries = 3
+
+// verify first looks for what was lost, and then reads every copy of the rest. It vouches only for those that it has read whole.
 func (d *Desk) verify(r *request) (poll, error) {
 	id, asked := r.command.Id, d.term.Now()
 	if _, err := d.cat.Named(r.command, d.reach()); id != 0 && err != nil {
@@ -18,77 +21,41 @@ func (d *Desk) verify(r *request) (poll, error) {
 	}
 	var read time.Time
 	var all *series
+	tries := 0
 	return func() *pb.Answer {
 		if all == nil {
-			checkpoints := slices.DeleteFunc(slices.Clone(d.cat.Checkpoints), func(k *pb.Checkpoint) bool {
-				return !d.confirmer.Visible(k) || id != 0 && k.Record.Id != id
-			})
-			if d.inspector.Searching(checkpoints, asked) {
+			if d.inspector.Searching(d.toVerify(id), asked) {
 				return nil
 			} else if d.cat.Find(id).Lost() {
 				return failure(errcode.New(errcode.Lost, "checkpoint %d is lost; `kedge list` shows the others", id))
 			}
-			all = d.newSeries(r, slices.DeleteFunc(checkpoints, (*pb.Checkpoint).Lost))
+			all = &series{desk: d, request: r, subjects: map[uint64]*subject{}}
 		}
-		if !all.step() || slices.ContainsFunc(d.cat.Checkpoints, d.cat.AwaitsMendingEntry) {
+		for {
+			if !all.step() {
+				return nil
+			}
+			next := all.drainedSince()
+			if len(next) == 0 && tries < verifyTries && !all.anyRead() {
+				next, tries = slices.DeleteFunc(d.toVerify(id), (*pb.Checkpoint).Lost), tries+1
+			}
+			if len(next) == 0 && r.verification != nil {
+				break
+			}
+			all.begin(next)
+		}
+		if slices.ContainsFunc(d.cat.Checkpoints, d.cat.AwaitsMendingEntry) {
 			return nil
 		}
 		// What it has found is told even if nothing can record it.
 		if read = term.Earliest(read, d.term.Now()); !d.confirmer.FlawsRecorded() && d.term.Since(read) < timing.StoreRead {
 			return nil
 		}
-		listed := slices.DeleteFunc(d.reporter.List(), func(info *pb.CheckpointInfo) bool { return id != 0 && info.Id != id })
-		return &pb.Answer{Findings: slices.Concat(all.findings, r.verification.Findings()), Checkpoints: listed}
+		return all.answer(slices.DeleteFunc(d.reporter.List(), func(info *pb.CheckpointInfo) bool { return id != 0 && info.Id != id }))
 	}, nil
 }
 
-// series verifies the checkpoints whose records are at hand, and then the summarized ones, each by itself.
-type series struct {
-	desk     *Desk
-	request  *request
-	waiting  []*pb.Record  // summaries
-	asked    time.Time     // since when no manifest has come, if one is awaited
-	findings []*pb.Finding // of the verifications before the request's
-}
-
-func (d *Desk) newSeries(r *request, checkpoints []*pb.Checkpoint) *series {
-	s := &series{desk: d, request: r}
-	for _, k := range checkpoints {
-		if k.Summarized() {
-			s.waiting, r.bytes = append(s.waiting, k.Record), r.bytes+k.Record.Summary.Bytes
-		} else {
-			r.records = append(r.records, k.Record.Id)
-		}
-	}
-	r.verification = d.inspector.NewVerification(slices.DeleteFunc(checkpoints, (*pb.Checkpoint).Summarized))
-	return s
-}
-
-// step reports whether all are over.
-func (s *series) step() bool {
-	d, r := s.desk, s.request
-	for r.verification == nil || d.inspector.Step(r.verification) {
-		if len(s.waiting) == 0 {
-			return true
-		} else if v := r.verification; v != nil {
-			d.inspector.Close(v)
-			s.findings, r.verification = append(s.findings, v.Findings()...), nil
-			r.bytes, r.bytesDone = r.bytes+v.Bytes(), r.bytesDone+v.BytesDone()
-		}
-		next := s.waiting[0]
-		k := d.cat.Find(next.Id)
-		var checkpoints []*pb.Checkpoint
-		switch s.asked = term.Earliest(s.asked, d.term.Now()); {
-		case k == nil || k.Lost():
-		case !d.awaitsRecord(r, k):
-			checkpoints, s.asked = append(checkpoints, k), time.Time{}
-		case d.term.Since(s.asked) <= timing.StoreWork:
-			return false
-		default:
-			s.findings = append(s.findings, &pb.Finding{Id: next.Id, Detail: "its manifest could not be read", Unread: true})
-		}
-		s.waiting, r.bytes = s.waiting[1:], r.bytes-next.Summary.Bytes
-		r.verification = d.inspector.NewVerification(checkpoints)
-	}
-	return false
+// toVerify returns checkpoint id, or all if that is 0.
+func (d *Desk) toVerify(id uint64) []*pb.Checkpoint {
+	return slices.DeleteFunc(slices.Clone(d.cat.Checkpoints), func(k *pb.Checkpoint) bool { return !d.confirmer.Visible(k) || id != 0 && k.Record.Id != id })
 }

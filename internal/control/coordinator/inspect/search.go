@@ -13,7 +13,7 @@ import (
 // search reads again what made a checkpoint unusable, since a file that was missing may be
 // back. It reads no more than that: whoever then uses the checkpoint verifies the rest.
 type search struct {
-	Verification
+	*Verification
 	started time.Time
 }
 
@@ -52,7 +52,7 @@ func (in *Inspector) Searching(checkpoints []*pb.Checkpoint, since time.Time) (b
 }
 
 func (in *Inspector) startSearch(k *pb.Checkpoint) *search {
-	s := &search{Verification{damaged: map[*pb.Finding]bool{}}, in.term.Now()}
+	s := &search{newVerification(), in.term.Now()}
 	for position, b := range k.Record.Bundles {
 		if k.Lost() && b.Id == k.Health.LostBundle || in.copies.IsRotten(k, position) || catalog.IsBad(k, position) && len(in.copies.Holders(b)) == 0 {
 			s.queue = append(s.queue, in.checksOf(k, position)...)
@@ -85,7 +85,7 @@ func (in *Inspector) FinishReread(job *storejob.ReadManifest) {
 func (in *Inspector) StepSearches() {
 	for _, k := range in.cat.Checkpoints {
 		if s := in.searches[k.Record.Id]; s != nil {
-			s.queue = slices.DeleteFunc(s.queue, func(k check) bool { return in.startCheck(&s.Verification, k) })
+			s.queue = slices.DeleteFunc(s.queue, func(k check) bool { return in.startCheck(s.Verification, k) })
 		}
 	}
 	for id := range in.searches {

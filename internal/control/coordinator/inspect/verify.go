@@ -26,6 +26,11 @@ type check struct {
 type Verification struct {
 	queue            []check
 	running          int
+	reading          map[*tasks.Task]bool // the checks among those
+	inStore          int                  // the checks among those that have a slot
+	yields           bool                 // its checks do; see tasks.Task
+	begun            map[uint64]bool      // the checkpoints of which it has begun to read a file in the store
+	missed           map[uint64]bool      // the checkpoints that were deleted before they were read
 	bytes, bytesDone int64
 	findings         []*pb.Finding
 	damaged          map[*pb.Finding]bool // as opposed to unread
@@ -39,7 +44,23 @@ type Verification struct {
 func (v *Verification) Bytes() int64 { return v.bytes }
 
 // BytesDone returns how much has been read.
-func (v *Verification) BytesDone() int64 { return v.bytesDone }
+func (v *Verification) BytesDone() int64 {
+	done := v.bytesDone
+	for t := range v.reading {
+		done += min(t.Done(), t.Bundle().Bytes)
+	}
+	return done
+}
+
+// Missed reports whether a checkpoint was deleted before all of it had been read.
+func (v *Verification) Missed(id uint64) bool { return v.missed[id] }
+
+func newVerification() *Verification {
+	return &Verification{
+		reading: map[*tasks.Task]bool{}, begun: map[uint64]bool{}, missed: map[uint64]bool{},
+		damaged: map[*pb.Finding]bool{}, furthest: map[*pb.Finding]int64{},
+	}
+}
 
 // Findings returns what is wrong so far.
 func (v *Verification) Findings() []*pb.Finding { return v.findings }
@@ -55,12 +76,12 @@ func (in *Inspector) checksOf(k *pb.Checkpoint, position int) (checks []check) {
 	return checks
 }
 
-// NewVerification starts to read every copy of some checkpoints. It must be closed.
+// NewVerification starts to read every copy of some checkpoints, the newest first, since that stays longest. It must be closed.
 func (in *Inspector) NewVerification(checkpoints []*pb.Checkpoint) *Verification {
-	v := &Verification{damaged: map[*pb.Finding]bool{}, furthest: map[*pb.Finding]int64{}}
-	in.open = append(in.open, v)
+	v := newVerification()
+	v.yields, in.open = true, append(in.open, v)
 	in.mendFiles(v, &storejob.Mend{Stored: in.cat.Stored})
-	for _, k := range checkpoints {
+	for _, k := range slices.Backward(checkpoints) {
 		if k.InStore() {
 			in.mendFiles(v, &storejob.Mend{Dir: k.Dir, Record: k.Record})
 		}
@@ -120,6 +141,13 @@ func (in *Inspector) creditMend(at copies.Place) {
 		for f := range v.damaged {
 			f.Mended = f.Mended || at == copies.Place{Bundle: f.Bundle, Node: f.Node}
 		}
+	}
+}
+
+// StepChecks gives the open verifications the first claim to half of the checks' slots, so that neither drains nor read-backs starve them.
+func (in *Inspector) StepChecks() {
+	for _, v := range in.open {
+		v.queue = slices.DeleteFunc(v.queue, func(k check) bool { return k.node == nil && 2*v.inStore < in.tasks.CheckShare() && in.startCheck(v, k) })
 	}
 }
 
@@ -185,26 +213,35 @@ func (in *Inspector) startCheck(v *Verification, k check) bool {
 	b := k.checkpoint.Record.Bundles[k.position]
 	t := &tasks.Task{Kind: pb.Task_CHECK, Node: k.node, Checkpoint: k.checkpoint, Position: k.position}
 	finding := &pb.Finding{Id: k.checkpoint.Record.Id, Bundle: b.Id}
-	if k.node != nil {
-		if k.node.Live() && len(in.checksOf(k.checkpoint, k.position)) > 0 && !slices.ContainsFunc(in.copies.Of(b.Id), func(h copies.Held) bool { return h.Node == k.node }) {
-			v.bytesDone += b.Bytes // the node has given its copy up since the check was queued
+	if in.cat.Find(finding.Id) == nil {
+		v.bytesDone, v.missed[finding.Id] = v.bytesDone+b.Bytes, true
+		return true
+	} else if k.node != nil {
+		if in.givenUp(k) {
+			v.bytesDone += b.Bytes
 			return true
 		}
 		finding.Node = k.node.Name()
-	} else if !in.tasks.SlotFree() || len(in.fleet.Live()) == 0 {
+	} else if !in.tasks.SlotFree() || v.yields && !in.tasks.SlotFreeForCheck() || len(in.fleet.Live()) == 0 {
 		return false
 	} else {
-		t.Kind, t.Node = pb.Task_CHECK_STORE, in.storeReader(v, k)
+		t.Kind, t.Node, t.Yields = pb.Task_CHECK_STORE, in.storeReader(v, k), v.yields
 	}
 	if t.Node.Live() && !in.tasks.Rested(t.Node, t.Kind, 1) {
 		return false
 	}
-	v.running++
+	v.count(t, 1)
 	t.Finish = func(report *pb.TaskReport) {
-		v.running, v.bytesDone = v.running-1, v.bytesDone+b.Bytes
-		collected := in.cat.Find(finding.Id) == nil || k.node != nil && !in.copies.IsNeeded(b.Id)
+		v.count(t, -1)
+		v.bytesDone += b.Bytes
 		switch {
-		case collected:
+		case in.cat.Find(finding.Id) == nil:
+			v.missed[finding.Id] = true
+			return
+		case k.node != nil && (!in.copies.IsNeeded(b.Id) || !report.GetCorrupt() && in.givenUp(k)):
+			return
+		case t.Interrupted():
+			v.queue, v.bytesDone = slices.Insert(v.queue, 0, k), v.bytesDone-b.Bytes
 			return
 		case report != nil && report.Error == "":
 			in.copies.NoteVerified(k.checkpoint, k.position, k.node != nil)
@@ -235,6 +272,42 @@ func (in *Inspector) startCheck(v *Verification, k check) bool {
 	}
 	in.tasks.Start(t)
 	return true
+}
+
+// givenUp reports whether a node has dropped its copy since k was queued, and another is left to check.
+func (in *Inspector) givenUp(k check) bool {
+	holds := func(h copies.Held) bool { return h.Node == k.node }
+	return k.node.Live() && len(in.checksOf(k.checkpoint, k.position)) > 0 && !slices.ContainsFunc(in.copies.Of(k.checkpoint.Record.Bundles[k.position].Id), holds)
+}
+
+// Reading returns the durable checkpoints whose files an open verification has begun to read, and has more to read of.
+// A read takes as long as a drain, so retention would otherwise delete each before its end.
+func (in *Inspector) Reading() (ids []uint64) {
+	for _, v := range in.open {
+		left := map[uint64]bool{}
+		for _, k := range v.queue {
+			left[k.checkpoint.Record.Id] = true
+		}
+		for t := range v.reading {
+			left[t.Checkpoint.Record.Id] = true
+		}
+		for id := range v.begun {
+			if left[id] && in.cat.Find(id).Durable() {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// count takes a check in or out.
+func (v *Verification) count(t *tasks.Task, change int) {
+	if v.running += change; t.Kind == pb.Task_CHECK_STORE {
+		v.inStore, v.begun[t.Checkpoint.Record.Id] = v.inStore+change, true
+	}
+	if v.reading[t] = true; change < 0 {
+		delete(v.reading, t)
+	}
 }
 
 // Close takes in that nobody waits for v, which may be nil.

@@ -133,6 +133,7 @@ func (w *Work) StepDrain(wishes []Wish, sweepsBehind bool) {
 		w.servedWait = k == urgent
 		w.term.Event(&pb.Event{Kind: "drain", Id: k.Record.Id, Step: k.Record.Step})
 	}
+	w.ShareSlots()
 	done, _ := w.DrainedBytes(k)
 	w.stalls.reach(done, w.term.Now())
 	switch {
@@ -200,6 +201,18 @@ func (w *Work) hurried(urgent *pb.Checkpoint) bool {
 // drainHurries reports whether the drain in hand is one that the job's end or an operator waits for. Ranks that go on may ask after every checkpoint.
 func (w *Work) drainHurries() bool {
 	return w.cat.Drain.Final && w.hurried(w.cat.Find(w.cat.Drain.Id))
+}
+
+// ShareSlots divides the store between the drain in hand and the checks. One that is in a hurry gets all of it, for as long as it gets on.
+func (w *Work) ShareSlots() {
+	switch k := w.cat.Find(w.cat.Drain.Id); {
+	case k == nil:
+		w.tasks.FollowDrain(tasks.NoDrain)
+	case w.hurried(k) && w.drainError == "" && w.term.Since(w.drainMoved) < timing.TaskStall:
+		w.tasks.FollowDrain(tasks.UrgentDrain)
+	default:
+		w.tasks.FollowDrain(tasks.UsualDrain)
+	}
 }
 
 // MustDrain reports whether a checkpoint is pinned or owed, so that a newer one is no substitute.

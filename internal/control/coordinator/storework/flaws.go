@@ -24,11 +24,10 @@ const (
 
 // flawState serves to find what the store lacks of the checkpoints that it should have, and to write that again.
 type flawState struct {
-	patrol      patrol.Patrol
-	looks       map[uint64]*look // by checkpoint
-	looking     int
-	readingBack int                    // files, for all proofs
-	writers     map[uint64]*fleet.Node // of the bundles of the drain in hand
+	patrol  patrol.Patrol
+	looks   map[uint64]*look // by checkpoint
+	looking int
+	writers map[uint64]*fleet.Node // of the bundles of the drain in hand
 }
 
 // look is the leader's listings of one checkpoint's directory.

@@ -48,8 +48,7 @@ func (p *Proof) Holds(pin bool) bool {
 			}
 		}
 	}
-	slots := p.slots()
-	p.unread = slices.DeleteFunc(p.unread, func(r read) bool { return w.readingBack < slots && p.start(r) })
+	p.unread = slices.DeleteFunc(p.unread, func(r read) bool { return p.start(r) })
 	// The reads may take an hour, in which the first files could go.
 	return len(p.unread)+len(p.reading) == 0 && w.LookedAt(k, p.lastRead)
 }
@@ -74,34 +73,24 @@ func (p *Proof) Fails() bool {
 	return !p.work.lookOf(p.checkpoint).failed.Before(moved) || p.failed.After(p.lastRead) || p.work.term.Since(moved) > p.work.term.AttemptDeadline()
 }
 
-// slots returns how many of the store's the reads may take. A drain keeps half, and one that is in a hurry keeps all.
-func (p *Proof) slots() int {
-	switch all := p.work.tasks.SlotsInAll(); {
-	case p.work.cat.Drain.Id == 0:
-		return all
-	case p.work.drainHurries():
-		return 0
-	default:
-		return (all + 1) / 2
-	}
-}
-
 // start reports whether it could order a read. Each try has another node, since one may have lost its mount.
 func (p *Proof) start(r read) bool {
 	w, k, live := p.work, p.checkpoint, p.work.fleet.Live()
-	if !w.tasks.SlotFree() || len(live) == 0 || w.term.StoreError() != "" {
+	if !w.tasks.SlotFreeForCheck() || len(live) == 0 || w.term.StoreError() != "" {
 		return false
 	}
 	n := live[(r.position+r.failures)%len(live)]
 	if !w.tasks.Rested(n, pb.Task_CHECK_STORE, 1) {
 		return false
 	}
-	t := &tasks.Task{Kind: pb.Task_CHECK_STORE, Node: n, Checkpoint: k, Position: r.position}
+	t := &tasks.Task{Kind: pb.Task_CHECK_STORE, Node: n, Checkpoint: k, Position: r.position, Yields: true}
 	t.Finish = func(report *pb.TaskReport) {
-		w.readingBack--
 		p.reading = slices.DeleteFunc(p.reading, func(other *tasks.Task) bool { return other == t })
 		if report != nil && report.Error == "" {
 			p.lastRead = w.term.Now()
+			return
+		} else if t.Interrupted() {
+			p.unread = append(p.unread, r)
 			return
 		}
 		p.failed = w.term.Now()
@@ -109,7 +98,6 @@ func (p *Proof) start(r read) bool {
 			w.copies.NoteFlaws(k, []uint32{uint32(r.position)}, false, report.Error)
 		}
 	}
-	w.readingBack++
 	p.reading = append(p.reading, t)
 	w.tasks.Start(t)
 	return true

@@ -22,10 +22,13 @@ func (ts *Tasks) useSlot(t *Task, change int) {
 	if t.usesSlot() {
 		ts.slots.use(t.gateway, change)
 	}
+	if t.Yields {
+		ts.slots.checks += change
+	}
 }
 
-// GrantStore gives turns to the nodes that have to read the store. They go
-// before drains, which do not start while a reader waits.
+// GrantStore gives turns to the nodes that have to read the store. Those that read for a restore go first, and
+// no task starts on the store while one of them waits. A task's own reads hold nothing back.
 func (ts *Tasks) GrantStore(beaten bool, restoring func() bool) {
 	// Progress is reported at heartbeats, so a sample must end with one.
 	window := time.Duration(math.MaxInt64)
@@ -42,6 +45,7 @@ func (ts *Tasks) GrantStore(beaten bool, restoring func() bool) {
 	}
 	ts.grantTurns()
 	if ts.readers > 0 && restoring() {
+		ts.interruptChecks(0)
 		for _, t := range ts.tasks {
 			if t.Kind == pb.Task_DRAIN && !loadOf(t.Node).granted {
 				ts.End(t, nil)
@@ -65,14 +69,19 @@ func (ts *Tasks) grantTurns() {
 			n.Touch()
 		}
 	}
-	ts.readers, turns.busy = len(granted)+len(waiting), 0
+	ts.readers, turns.busy = 0, 0
+	for _, n := range slices.Concat(granted, waiting) {
+		ts.readers += 1 - tasksOnly(n)
+	}
 	clear(turns.busyAt)
 	for _, n := range granted {
 		turns.use(gatewayOf(n), 1)
 	}
 	if ts.gateways.anyRoom(turns) {
 		// Neighbours by name share a rack's uplink, so turns go by a random number.
-		slices.SortStableFunc(waiting, func(a, b *fleet.Node) int { return cmp.Compare(a.Hello().Incarnation, b.Hello().Incarnation) })
+		slices.SortStableFunc(waiting, func(a, b *fleet.Node) int {
+			return cmp.Or(tasksOnly(a)-tasksOnly(b), cmp.Compare(a.Hello().Incarnation, b.Hello().Incarnation))
+		})
 	}
 	for _, level := range ts.Levels() {
 		for _, n := range waiting {
@@ -89,6 +98,14 @@ func (ts *Tasks) grantTurns() {
 			n.Touch()
 		}
 	}
+}
+
+// tasksOnly is 1 for a node that wants the store for no restore, and else 0.
+func tasksOnly(n *fleet.Node) int {
+	if n.Up().Report.GetOnlyTasksWantStore() {
+		return 1
+	}
+	return 0
 }
 
 // StoreReads returns how many requests n may have under way.

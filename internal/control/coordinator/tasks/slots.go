@@ -27,6 +27,7 @@ const (
 type slots struct {
 	fixed  int // 0 to measure
 	busy   int
+	checks int            // those of them that yield; they only read, so no rung is judged beside them
 	busyAt map[uint64]int // by gateway
 
 	rates       []float64 // by rung; 0 until it is tried
@@ -96,7 +97,7 @@ func (s *slots) fewest() int {
 }
 
 func (s *slots) measuring() bool {
-	return s.fixed == 0 && 4*s.busy > 3*s.limit() && s.busy <= s.limit()
+	return s.fixed == 0 && s.checks == 0 && 4*s.busy > 3*s.limit() && s.busy <= s.limit()
 }
 
 // step takes in what has moved since the last step.

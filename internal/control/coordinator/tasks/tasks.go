@@ -27,6 +27,7 @@ type Task struct {
 	Ranks      []*pb.Span
 	FromOthers bool // see pb.Task
 	Repairs    bool // it makes a missing copy
+	Yields     bool // it is a check of the store that a restore or a drain may interrupt
 	// Finish gets the final report, or nil if the task was cancelled or its node was lost.
 	Finish func(*pb.TaskReport)
 
@@ -40,6 +41,8 @@ type Task struct {
 	requests int
 	orphaned bool
 	ended    bool
+
+	interrupted bool
 }
 
 // ID is how reports name the task.
@@ -59,6 +62,9 @@ func (t *Task) Done() int64 { return t.done }
 
 // Writing reports whether it is a drain that the store has let begin. It may show no progress until its first write ends.
 func (t *Task) Writing() bool { return t.Kind == pb.Task_DRAIN && (t.opened || t.done > 0) }
+
+// Interrupted reports whether it was ended only to free its slot, which says nothing of its node or its file.
+func (t *Task) Interrupted() bool { return t.interrupted }
 
 // Ended reports whether it is over.
 func (t *Task) Ended() bool { return t.ended }
@@ -86,7 +92,9 @@ type Tasks struct {
 	slots    *slots
 	turns    *slots // for readers
 	gateways gateways
-	readers  int // nodes that want the store
+	readers  int // nodes that want the store for a restore
+	drain    Drain
+	upkeep   upkeep
 	rateCap  int64
 	stalled  map[uint64]time.Duration // by bundle: how long its drains have stood still, in all, after they had begun to write
 }
@@ -96,6 +104,7 @@ func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirme
 	ts := &Tasks{cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi}
 	fixed := int(ts.term.Settings().StoreSlots)
 	ts.slots, ts.turns, ts.stalled = newSlots(fixed), newSlots(fixed), map[uint64]time.Duration{}
+	ts.upkeep.failed = map[uint64]int64{}
 	return ts
 }
 
@@ -127,6 +136,7 @@ func (ts *Tasks) End(t *Task, report *pb.TaskReport) {
 		ts.slots.finish(t.started, ts.term.Now(), report.GetStoredBytes())
 	}
 	ts.useSlot(t, -1)
+	ts.upkeep.end(t, report)
 	if report.GetError() != "" && !report.Corrupt {
 		t.Node.NoteFailure(ts.term.Now())
 	}
@@ -142,6 +152,7 @@ func (ts *Tasks) Step() {
 	}
 	ts.tasks = slices.DeleteFunc(ts.tasks, func(t *Task) bool { return t.ended })
 	maps.DeleteFunc(ts.stalled, func(bundle uint64, _ time.Duration) bool { return ts.copies.CommittedBundle(bundle) == nil })
+	maps.DeleteFunc(ts.upkeep.failed, func(bundle uint64, _ int64) bool { return ts.copies.CommittedBundle(bundle) == nil })
 }
 
 func (ts *Tasks) watchTask(t *Task) {
@@ -155,6 +166,7 @@ func (ts *Tasks) watchTask(t *Task) {
 			continue
 		}
 		if t.stored, t.setback, t.opened = r.StoredBytes, r.Setback, r.Opened; r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
+			ts.upkeep.advance(t, r.BytesDone)
 			t.done, t.moved = r.BytesDone, ts.term.Now()
 			for _, other := range loadOf(t.Node).tasks {
 				if other.mayWaitFor(t) {
