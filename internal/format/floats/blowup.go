@@ -159,8 +159,9 @@ func compare(record, parent *pb.Record) (changes map[string]int64, gained []stri
 		if before.GetValues() == 0 {
 			continue // what a new region starts with is its mask
 		}
+		// Blocks without halos have as many values on any number of ranks.
+		exact := before.Values == now.Values || before.Nonfinite == 0 || now.Nonfinite == 0
 		same := before.Values == now.Values && parent.Size == record.Size
-		exact := same || before.Nonfinite == 0 || now.Nonfinite == 0
 		if exact {
 			changes[now.Name] = now.Nonfinite - before.Nonfinite
 		}
@@ -169,6 +170,8 @@ func compare(record, parent *pb.Record) (changes map[string]int64, gained []stri
 		}
 		if followMask(before, now, exact) {
 			now.Calm = calm.at(record.Id)
+		} else if !exact && now.Calm == 0 {
+			now.Calm, now.Trough = calm.at(parent.Id), share(now)
 		}
 		if followBase(before, now, exact) {
 			now.Base = min(bases.at(record.Id), now.Calm)
@@ -234,7 +237,7 @@ func Describe(b *pb.BlowUp) string {
 // Explain is Describe, with what was done about it and what a user can do.
 func Explain(b *pb.BlowUp) string {
 	if b.Calm != 0 {
-		return fmt.Sprintf("%s; the checkpoint before, of step %d, is pinned, but a moving mask may have hidden the first of them. "+
+		return fmt.Sprintf("%s; the checkpoint before, of step %d, is pinned, but a mask may have hidden the first of them. "+
 			"`kedge rollback %d` goes back to step %d, before their number rose; if nothing is wrong, `kedge unpin %d`",
 			Describe(b), b.CleanStep, b.Calm, b.CalmStep, b.Clean)
 	}

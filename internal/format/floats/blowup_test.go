@@ -42,7 +42,8 @@ func TestWhichCheckpointsArePinned(t *testing.T) {
 		"a mask that is resized":                   {u: []int64{300, 700, 700, 701}, values: []int64{1000, 2000, 2000, 2000}, want: []uint64{3}},
 		"a clean region that is resized":           {u: []int64{0, 0, 1}, values: []int64{1000, 2000, 3000}, want: []uint64{2}},
 		"a blow-up as a mask is resized":           {u: []int64{300, 1900}, values: []int64{1000, 2000}, want: []uint64{1}},
-		"other halos after a reshard":              {u: []int64{300, 310, 310}, reshardAt: 2},
+		"other halos after a reshard":              {u: []int64{300, 310, 310}, values: []int64{1000, 1020, 1020}, reshardAt: 2},
+		"one NaN at sea after a reshard":           {u: []int64{300, 301, 301}, reshardAt: 2, want: []uint64{1}},
 		"a dismissed one":                          {u: []int64{0, 1, 2, 3, 3}, v: []int64{0, 0, 0, 0, 1}, dismissAt: 3, want: []uint64{1, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -73,6 +74,18 @@ func TestWhichCheckpointsArePinned(t *testing.T) {
 			require.Equal(t, story.want, pinned)
 		})
 	}
+}
+
+func TestTheCheckpointBeforeOtherHalosIsKeptUntilNothingRises(t *testing.T) {
+	next := func(parent *pb.Record, values, nonfinite int64) *pb.Record {
+		return follow(parent, func(counts tally) { counts.addRegion("u", values, nonfinite) })
+	}
+	clean := next(&pb.Record{}, 1000, 300)
+	doubted := next(next(clean, 1020, 320), 1040, 340)
+	require.Empty(t, doubted.BlowUps)
+	require.Equal(t, []uint64{clean.Id}, CalmPoints(doubted))
+	require.Empty(t, CalmPoints(next(doubted, 1040, 340)))
+	require.Equal(t, clean.Id, next(doubted, 1040, 341).BlowUps[0].Calm)
 }
 
 func TestEachRegionsFirstGainKeepsItsPin(t *testing.T) {

@@ -10,6 +10,9 @@ import (
 // But NaNs do not heal, so they keep the count from falling as far as it last did. The latest checkpoint at which it
 // fell that far is the mask's calm point, which retention keeps. NaNs that do not spread lift the troughs
 // only once, and the calm point then moves on. So retention also keeps the base, at which the count last was at its lowest.
+//
+// Any mask hides a small gain while the number of values changes, as with other halos. The checkpoint before that is then
+// its calm point, until an exact comparison has shown no rise.
 
 // maxCalm bounds the calm points of a record, and its bases, each of which may cost a checkpoint's room in the store.
 const maxCalm = 3
