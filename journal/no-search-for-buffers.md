@@ -33,7 +33,17 @@ Kedge notes each file object as it is made, when it is among the collector's you
 | A compressor | It asks nothing, so Kedge replaces `__new__` of the base class of all four. Release 0.6.0 saw it by a count of references. |
 | One that is older than the client | One search, as soon as the job has an output. A search at the load, and only if an output was open then, [missed some](bugs/older-python-file-loses-rows.md). |
 
-A collection can age the file before Kedge looks. So it lists the youngest generation, then the next, and all objects only if one that promotes has run since its last look. The tests set the collector's thresholds to 1 and to 0 for that.
+A collection can age the file before Kedge looks. So it lists the youngest generation, then the next, and then all objects, until it has the very file that it has heard of. The tests set the collector's thresholds to 1 and to 0 for that.
+
+| The new file | How Kedge knows that it has that one |
+|---|---|
+| A text file | It holds the file that it is asking, and is not yet ready. |
+| A buffer | It holds nothing when it asks. But it next calls `tell` on the file below, which it holds by then, and Kedge answers that one call. An output whose buffer was never confirmed is refused. |
+| A `FileIO` | It is new, is for writing, and has no name yet. Another thread's may pass for it, and that thread then searches on. At worst the descriptor has no known file, and is refused. On a descriptor that has one, Kedge takes no such sign. |
+
+A search that finds nothing, as when the program itself calls `writable`, ends at a mark: an object that Kedge made before its last whole search. Nothing newer is in an older generation than the mark.
+
+Release 0.7.0 stopped at any new file, and searched all objects only if the collector's counts had risen since any earlier look. That [lost rows](bugs/python-file-subclass-loses-rows.md) in [two ways](bugs/python-threads-lose-rows.md). The counts are no proof in any case: they rise at a collection's end, and other threads run during its finalizers. A callback of the collector would run Python code in every collection, and could swallow an interrupt. A search of all objects at each opening of an output would cost a model that reopens its file for each row a second a row, with 15 million objects.
 
 With the collector off, every object is young, and each `open` would list them all. After such a listing Kedge calls `gc.freeze` and `gc.unfreeze`, which move them to the oldest generation in constant time.
 

@@ -40,6 +40,23 @@ except kedge.InvalidError as error:
 	out := testenv.Output(t, testenv.MPIRun(t, cluster.Dir(), 3, append(python, "-c", oneRankFails)...))
 	require.Equal(t, 3, strings.Count(out, "rank 1: "), out)
 
+	runPytest(t, cluster, python)
+}
+
+// The oldest version that the package declares, and the newest.
+func TestOtherPythons(t *testing.T) {
+	for _, version := range []string{"3.9", "3.15"} {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			testenv.Need(t, "python-"+version)
+			python := testenv.Python(t)
+			python[len(python)-1] = "kedge-python" + version
+			runPytest(t, localtest.Up(t, local.Config{Nodes: 3}), python)
+		})
+	}
+}
+
+func runPytest(t *testing.T, cluster *local.Cluster, python []string) {
 	pytest := testenv.Command(t, python[0], append(python[1:], "-m", "pytest", "-q", "-p", "no:cacheprovider", testenv.Path("client/python/tests"))...)
 	pytest.Env = append(pytest.Env, append(cluster.Env(0), replaceAll, "PATH="+filepath.Dir(testenv.Kedge(t))+":"+os.Getenv("PATH"))...)
 	t.Log(testenv.Output(t, pytest))

@@ -20,6 +20,31 @@ class Table(io.TextIOWrapper):
     pass
 
 
+class AgedText(io.TextIOWrapper):
+    def __init__(self, path):
+        gc.collect()
+        super().__init__(open(path, "ab"))  # noqa: SIM115
+
+
+class AgedBuffer(io.BufferedWriter):
+    def __init__(self, path):
+        gc.collect()
+        raw = io.FileIO(path, "a")
+        self.decoy = io.BufferedWriter.__new__(io.BufferedWriter)  # as one that another thread is making
+        super().__init__(raw)
+
+    def write(self, text):
+        return super().write(text.encode())
+
+
+class AgedRaw(io.FileIO):
+    def __init__(self, path):
+        gc.collect()
+        with io.FileIO(os.devnull) as self.decoy:
+            pass
+        super().__init__(path, "a")
+
+
 class Tee(io.RawIOBase):
     def __init__(self, file):
         self.file = file
@@ -78,6 +103,9 @@ WAYS = {
     "own stream": lambda path, _: io.TextIOWrapper(io.BufferedWriter(Tee(io.FileIO(path, "a")))),
     "two own streams": lambda path, _: io.TextIOWrapper(Tee(io.BufferedWriter(Tee(open(path, "ab"))))),  # noqa: SIM115
     "later class": over_a_later_class,
+    "aged text": lambda path, _: AgedText(path),
+    "aged buffer": lambda path, _: AgedBuffer(path),
+    "aged raw file": lambda path, _: io.TextIOWrapper(AgedRaw(path)),
     "second file": beside_another_file,
 }
 
@@ -156,3 +184,16 @@ def test_a_stream_over_no_known_file_costs_no_look(k, tmp_path, monkeypatch):
     k.output_path(tmp_path / "rows")
     monkeypatch.delattr(gc, "get_objects")
     assert Tee(io.BytesIO()).writable()
+
+
+@pytest.mark.parametrize("mode", ["a", "a+", "ab"])
+def test_a_plain_open_lists_only_the_young_objects(k, tmp_path, monkeypatch, mode):
+    path, get_objects = k.output_path(tmp_path / "rows"), gc.get_objects
+    gc.collect()
+    monkeypatch.setattr(gc, "get_objects", lambda generation: get_objects(generation))
+    open(path, mode).close()
+
+
+def test_a_class_of_files_can_be_defined_once_there_is_an_output(k, tmp_path):
+    k.output_path(tmp_path / "rows")
+    assert issubclass(type("Stream", (io.RawIOBase,), {}), io.IOBase)

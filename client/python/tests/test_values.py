@@ -14,7 +14,6 @@ import subprocess
 import kedge
 import numpy as np
 import pytest
-import xarray
 
 LAYER = np.dtype([("depth", "f8"), ("kind", "i4")], align=True)
 WIDE = [(f"tracer{i}", "f4") for i in range(20)]
@@ -77,6 +76,7 @@ def test_the_reader_gives_the_same_values(save):
 
 
 def test_values_are_legible_without_the_program(save, tmp_path):
+    xarray = pytest.importorskip("xarray")  # only the system's Python has it
     state = {"time": 0.5, "case": "é", "days": np.array(["2030-01-01"], "M8[D]"), "ice": {"n": [1, 2.5], "h": GRID}}
     store, id = os.environ["KEDGE_STORE"], save(state, level=kedge.Level.DURABLE).id
     fields = kedge.open(store, id=id).to_xarray()
