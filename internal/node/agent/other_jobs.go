@@ -35,6 +35,7 @@ func (a *Agent) lookAtOtherStore(home string, bundles []uint64, listed time.Time
 
 // needlessTo returns those of a store's bundles that its job can do without: the store has their files, or the job has gone on
 // since they were listed, and keeps them no longer. A pin's copies are left to that job's own leader, which reads it back first.
+// No manifest names the bundles of a pin that the store lacks, so while there is one, any of the others may be its.
 func needlessTo(ctx context.Context, origin setup.Origin, bundles []uint64, listed time.Time) (spare []uint64) {
 	st, err := store.Open(origin.Location)
 	if err != nil {
@@ -66,7 +67,7 @@ func needlessTo(ctx context.Context, origin setup.Origin, bundles []uint64, list
 			}
 		}
 	}
-	if wentOn {
+	if wentOn && !ledger.LacksPins(entry) {
 		spare = append(spare, unkept...)
 	}
 	return spare
