@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kballard/go-shellquote"
@@ -100,9 +101,9 @@ func partingPost(result Result, last *pb.Status, s supervisor.Supervisor) post {
 }
 
 // concludeKeeping is conclude for keepers. They leave the job's notice and outputs alone.
-func concludeKeeping(ctx context.Context, r *runner, result Result, err error) (Result, error) {
+func concludeKeeping(ctx context.Context, r *runner, s supervisor.Supervisor, result Result, err error) (Result, error) {
 	if ctx.Err() != nil || result.Elsewhere {
-		if result.Heir != "" && len(r.signalsSoFar()) < 2 {
+		if result.Heir != "" {
 			result.Outcome = Finished
 		}
 		return result, err
@@ -110,7 +111,11 @@ func concludeKeeping(ctx context.Context, r *runner, result Result, err error) (
 	if result.Halted {
 		endChainAsKeepers(ctx, r)
 	}
-	durable, undrained := r.drain(ctx, false)
+	durable, undrained := drainUntilHeir(ctx, r, !result.Halted)
+	if errors.Is(undrained, errHeirWaits) {
+		result, err = r.supervise(ctx, s)
+		return concludeKeeping(ctx, r, s, result, err)
+	}
 	if !result.Halted && r.halt.Load() != 0 {
 		endChainAsKeepers(ctx, r)
 	}
@@ -125,6 +130,29 @@ func concludeKeeping(ctx context.Context, r *runner, result Result, err error) (
 	}
 	result.Outcome, result.Durable = Finished, durable
 	return result, nil
+}
+
+var errHeirWaits = errors.New("another allocation is ready to take the job")
+
+// drainUntilHeir is the keepers' last drain. If they may hand the job on, it ends with errHeirWaits as soon as they can, which is far sooner.
+func drainUntilHeir(ctx context.Context, r *runner, handsOn bool) (*pb.CheckpointInfo, error) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	background.Go(func() {
+		for handsOn && rpc.Sleep(ctx, waits.LookEvery) {
+			status := statusWithin(ctx, r.Store, waits.AskTimeout)
+			if facts.HeldBy(status, r.site.allocation) && facts.CanCede(status) && facts.ReadySuccessor(status) != "" && facts.Undrained(status) {
+				cancel(errHeirWaits)
+			}
+		}
+	})
+	durable, err := r.drain(ctx, false)
+	if err != nil && errors.Is(context.Cause(ctx), errHeirWaits) {
+		return nil, errHeirWaits
+	}
+	return durable, err
 }
 
 // endChainAsKeepers does for a halt what the job's own `kedge run` would have done. If that still runs, it has heard of the halt too.

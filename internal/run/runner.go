@@ -147,7 +147,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	}
 	r.chain.stopping(ctx, result)
 	if r.AsKeepers {
-		result, err = concludeKeeping(ctx, r, result, err)
+		result, err = concludeKeeping(ctx, r, s, result, err)
 	} else {
 		result, err = r.conclude(ctx, s, result, err)
 	}

@@ -124,6 +124,7 @@ type Status struct {
 	StoreFreeBytes   *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"`  // added by the command that asked; unset if the store cannot tell
 	Supervised       bool                   `protobuf:"varint,180,opt,name=supervised,proto3" json:"supervised,omitempty"`                                       // a `kedge run` has lately asked for the status
 	Allocation       string                 `protobuf:"bytes,140,opt,name=allocation,proto3" json:"allocation,omitempty"`                                        // that has the job
+	WithKeepers      bool                   `protobuf:"varint,820,opt,name=with_keepers,json=withKeepers,proto3" json:"with_keepers,omitempty"`                  // that allocation is one of keepers
 	Successors       []*Successor           `protobuf:"bytes,141,rep,name=successors,proto3" json:"successors,omitempty"`                                        // by name
 	Handover         *HandoverStatus        `protobuf:"bytes,142,opt,name=handover,proto3" json:"handover,omitempty"`                                            // set until the store log has released the donors
 	MissedDonors     []string               `protobuf:"bytes,149,rep,name=missed_donors,json=missedDonors,proto3" json:"missed_donors,omitempty"`                // as in Ledger
@@ -511,6 +512,13 @@ func (x *Status) GetAllocation() string {
 		return x.Allocation
 	}
 	return ""
+}
+
+func (x *Status) GetWithKeepers() bool {
+	if x != nil {
+		return x.WithKeepers
+	}
+	return false
 }
 
 func (x *Status) GetSuccessors() []*Successor {
@@ -2190,7 +2198,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\x89\x12\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xad\x12\n" +
 	"\x06Status\x12\x1f\n" +
 	"\n" +
 	"regrouping\x18\xec\x04 \x01(\bR\n" +
@@ -2258,7 +2266,8 @@ const file_status_proto_rawDesc = "" +
 	"supervised\x12\x1f\n" +
 	"\n" +
 	"allocation\x18\x8c\x01 \x01(\tR\n" +
-	"allocation\x121\n" +
+	"allocation\x12\"\n" +
+	"\fwith_keepers\x18\xb4\x06 \x01(\bR\vwithKeepers\x121\n" +
 	"\n" +
 	"successors\x18\x8d\x01 \x03(\v2\x10.kedge.SuccessorR\n" +
 	"successors\x122\n" +

@@ -21,6 +21,11 @@ func StoreIsDown(status *pb.Status) bool {
 	return status.GetStoreError() != "" && !status.OnlyDrainFails || status.GetStoreSilentMs() > 0
 }
 
+// CanCede reports whether the leader could give the job to another allocation now.
+func CanCede(status *pb.Status) bool {
+	return status != nil && status.Waiting == "" && (status.StoreError == "" || status.OnlyDrainFails)
+}
+
 // ReadySuccessor returns the allocation that has asked to run the job, if any.
 func ReadySuccessor(status *pb.Status) string {
 	for _, s := range status.GetSuccessors() {
@@ -42,7 +47,7 @@ func ReadyKeepers(status *pb.Status) *pb.Successor {
 }
 
 // WithKeepers reports whether the allocation that has the job is one of keepers.
-func WithKeepers(status *pb.Status) bool { return LeaderOf(status).GetKeeper() }
+func WithKeepers(status *pb.Status) bool { return status.GetWithKeepers() }
 
 // SuccessorNamed returns an allocation that waits to take the job over, or nil.
 func SuccessorNamed(status *pb.Status, allocation string) *pb.Successor {

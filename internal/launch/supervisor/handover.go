@@ -54,8 +54,7 @@ func (c *custody) settling(at time.Time, st *pb.Status) bool {
 func (s *supervisor) canGo() bool {
 	st := s.Status
 	begun := s.launches > 0 || s.Keeping != nil
-	storeFails := st.GetStoreError() != "" && !st.OnlyDrainFails
-	return begun && facts.HeldBy(st, s.layout.Allocation) && st.Waiting == "" && !storeFails && !s.custody.settling(s.Now, st)
+	return begun && facts.HeldBy(st, s.layout.Allocation) && facts.CanCede(st) && !s.custody.settling(s.Now, st)
 }
 
 // heir returns the allocation that is ready to run the job, if the job can go to it.
@@ -168,11 +167,12 @@ func (s *supervisor) followCustody() bool {
 	return s.phase == away
 }
 
-// lend keeps the nodes for as long as the other allocation needs their copies, or may fail to start.
+// lend keeps the nodes for as long as the other allocation needs their copies, or may fail to start. That wait stands for
+// the last drain, so only a third signal gives it up.
 func (s *supervisor) lend() {
 	c, own := &s.custody, s.layout.Allocation
 	leave := func(r Result) {
-		if r.Outcome = Stopped; c.withKeepers() && r.Heir != "" && len(s.Signals) < 2 {
+		if r.Outcome = Stopped; c.withKeepers() && r.Heir != "" {
 			r = c.parting.halted(c.halted)
 		}
 		r.Launches, r.Ousted, r.Elsewhere = s.launches, true, true
@@ -204,8 +204,6 @@ func (s *supervisor) lend() {
 		leave(Result{Heir: c.to, Reason: "the job has ended or was halted in " + c.to})
 	case theirs && (!facts.Donates(s.Status, own) || pressed && s.Status.Handover.Secured && s.Status.Handover.Nodes == 0):
 		leave(Result{Heir: c.to, Reason: "the job goes on in " + c.to})
-	case len(s.Signals) > 1:
-		leave(Result{Heir: c.to, Reason: fmt.Sprintf("got a second signal before %s had every checkpoint, so it may resume from an older one", c.to)})
 	case s.Status == nil && s.Now.Sub(c.heard) > s.NodeWait && !c.inMemory:
 		leave(Result{Requeue: len(s.Signals) == 0 || WarnsOfLimit(s.Signals[0]),
 			Reason: fmt.Sprintf("no leader has answered for %v since the job was offered to %s", s.NodeWait, c.to)})

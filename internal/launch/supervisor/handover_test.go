@@ -66,7 +66,12 @@ func TestWhatFollowsAnOffer(t *testing.T) {
 		"all is silent":    {func(w *world) { w.silent = true; w.pass(2 * nodeWait) }, 1, "no leader has answered", false},
 		"the deadline":     {func(w *world) { cede(w); w.state.Handover.Secured = true; w.pass(12 * time.Hour) }, 1, "handed over", false},
 		"one signal":       {func(w *world) { cede(w); signal(w, syscall.SIGTERM) }, 1, "", false},
-		"two signals":      {func(w *world) { cede(w); signal(w, syscall.SIGTERM, syscall.SIGTERM) }, 1, "may resume from an older one", false},
+		"two signals":      {func(w *world) { cede(w); signal(w, syscall.SIGTERM, syscall.SIGTERM) }, 1, "", false},
+		"two signals, and the heir has all": {func(w *world) {
+			cede(w)
+			signal(w, syscall.SIGTERM, syscall.SIGTERM)
+			w.state.Handover.Secured = true
+		}, 1, "handed over", false},
 		"a signal, and a refusal": {func(w *world) {
 			signal(w, syscall.SIGTERM)
 			w.handedOver = &Exit{Failure: "no store"}

@@ -29,6 +29,11 @@ type standby struct {
 	awaited    time.Time // one that has been asked for, until then
 }
 
+// counted reports whether they stand by, or have been asked for and are yet to come.
+func (k *standby) counted() bool {
+	return k.allocation != "" || !k.awaited.IsZero() && k.seen.IsZero() && k.refusal == ""
+}
+
 // follow gives the keepers time to find a new leader. One that has shown them is believed at once when it no longer does.
 func (k *standby) follow(now time.Time, status *pb.Status, out *Decision) {
 	leader := telling{leader: status.GetLeader(), epoch: status.GetEpoch()}
@@ -83,16 +88,17 @@ func (s *stopper) overtime(now time.Time) bool {
 	return s.keepers.allocation != "" && !s.deadline.IsZero() && now.After(s.deadline.Add(-s.storeLead()))
 }
 
-// prepareForKeepers calls for them in time. While the job counts on them its drain does not rest, so their loss would undo little.
+// prepareForKeepers calls for them in time. From then on, the job may be left to them at any moment, so its drain does not rest,
+// and their loss would undo little.
 func prepareForKeepers(s *supervisor) {
 	stop := &s.stop
-	if s.Keeping != nil || stop.deadline.IsZero() {
+	if s.Keeping != nil {
 		return
 	}
-	if stop.overtime(s.Now) && s.phase == running {
+	if stop.keepers.counted() && s.phase == running {
 		urgeDrain(s)
 	}
-	if !s.CallsKeepers || !stop.keepers.awaited.IsZero() || s.phase != running || stop.keepers.allocation != "" {
+	if !s.CallsKeepers || stop.deadline.IsZero() || !stop.keepers.awaited.IsZero() || s.phase != running || stop.keepers.allocation != "" {
 		return
 	}
 	// A stop can come with no notice, as by a signal, or if a drain turns out to take longer.

@@ -1,6 +1,8 @@
 package supervisor
 
 import (
+	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -237,6 +239,27 @@ func TestKeepersHandTheJobOnAsOftenAsItTakes(t *testing.T) {
 	w.pass(time.Second)
 	require.Equal(t, []int{2, 0}, []int{w.offers, w.launches}, w.log)
 	require.Equal(t, "b", w.outcome.Heir)
+}
+
+func TestKeepersThatHaveStoppedStillHandTheJobOn(t *testing.T) {
+	w := newKeepers(t)
+	w.state.Checkpoints[0].Candidate = true
+	o := Observation{Now: start, Status: w.state, Signals: []os.Signal{syscall.SIGTERM}}
+	require.Equal(t, Stopped, w.Decide(o).Result.Outcome)
+	w.state.Successors = []*pb.Successor{{Allocation: "b", Ready: true}} // during the last drain
+	require.Equal(t, "b", w.Decide(o).HandOver.GetTo())
+}
+
+func TestTheDrainDoesNotRestWhileKeepersStandBy(t *testing.T) {
+	for _, standBy := range []bool{false, true} {
+		w := newHolder(t, Config{})
+		w.state.Drain, w.state.Checkpoints = &pb.DrainStatus{}, []*pb.CheckpointInfo{{Id: 2, Step: 2, State: pb.StateSaved, Candidate: true}}
+		if standBy {
+			standByFor(w)
+		}
+		d := w.Decide(Observation{Now: w.clock, Status: w.state})
+		require.Equal(t, standBy, slices.ContainsFunc(d.Commands, func(c *pb.Command) bool { return c.Verb == pb.Command_DRAIN }))
+	}
 }
 
 func TestKeepersEnterEvenIfTheyHaveMissedTheLargeJobsRelease(t *testing.T) {

@@ -80,6 +80,7 @@ func earlier(a, b time.Time) time.Time {
 }
 
 // keep takes the place of a launch. Whatever its result, the store is then given a last chance to take what it lacks.
+// An heir that comes meanwhile has it called again.
 func keep(s *supervisor) {
 	k, st := &s.keeper, s.Status
 	leave := func(outcome Outcome, why string) {
@@ -96,12 +97,12 @@ func keep(s *supervisor) {
 	}
 	storeFails := facts.StoreIsDown(st) || st.GetStoreError() != ""
 	switch heir := s.heir(); {
-	case s.stop.reason != "":
-		leave(Stopped, s.stop.reason)
-	case heir != "":
+	case heir != "" && s.stop.reason != haltReason && (s.stop.reason == "" || !drained):
 		if s.Now.Sub(k.refused) > waits.RetryEvery {
 			s.offerTo(heir)
 		}
+	case s.stop.reason != "":
+		leave(Stopped, s.stop.reason)
 	case s.LeaseStill > max(s.NodeWait, waits.StillLimit):
 		leave(Stopped, fmt.Sprintf("waited %v for the cluster to answer", s.LeaseStill.Round(time.Second)))
 	case !facts.Tells(st) || st.Handover != nil:

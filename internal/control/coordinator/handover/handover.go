@@ -74,7 +74,7 @@ func (h *Handover) NoteLeaving(command *pb.Command) {
 // Describe adds the hand-over to a status. It takes the time at which a `kedge run` last supervised the job.
 func (h *Handover) Describe(s *pb.Status, supervised time.Time) {
 	s.Allocation, s.Successors = h.cat.Stored.Allocation, h.successors()
-	s.MissedDonors = h.cat.Stored.MissedDonors
+	s.MissedDonors, s.WithKeepers = h.cat.Stored.MissedDonors, h.cat.Stored.Keeping != nil
 	stored := h.cat.Stored.Handover
 	if stored == nil {
 		return
