@@ -44,7 +44,7 @@ func TestOnlyPlacementDecidesWhetherCopiesAreFarEnoughApart(t *testing.T) {
 	)
 	require.NotEmpty(t, sourcesWith(t, leader+"fleet", byHand), "the pattern no longer finds anything")
 	dirs := []string{"internal/node"}
-	for _, name := range strings.Fields("copies confirm attempts collect repair keepers handover orders") {
+	for _, name := range strings.Fields("copies confirm attempts collect repair keepers handover orders recall") {
 		dirs = append(dirs, leader+name)
 	}
 	for _, dir := range dirs {

@@ -2344,7 +2344,8 @@ func (x *Keeping) GetZoning() *Zoning {
 // Zoning says how wide the domains are that a job is to outlive, in a way that also holds for nodes on which it has not run.
 type Zoning struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	TooWide       []string               `protobuf:"bytes,1,rep,name=too_wide,json=tooWide,proto3" json:"too_wide,omitempty"` // the domains that it was not to outlive, sorted; a node's zone is the widest other one around it
+	TooWide       []string               `protobuf:"bytes,1,rep,name=too_wide,json=tooWide,proto3" json:"too_wide,omitempty"` // the domains around its nodes that it was not to outlive, sorted
+	Depth         uint32                 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`                   // how many domains lie around its widest zone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2384,6 +2385,13 @@ func (x *Zoning) GetTooWide() []string {
 		return x.TooWide
 	}
 	return nil
+}
+
+func (x *Zoning) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
 }
 
 // UnknownPins narrows down which copies with no record may be of checkpoints that a rollback was to pin.
@@ -2873,9 +2881,10 @@ const file_record_proto_rawDesc = "" +
 	"\x06vacant\x18\x1a \x01(\bR\x06vacant\x12)\n" +
 	"\akeeping\x18\xa0\x06 \x01(\v2\x0e.kedge.KeepingR\akeepingJ\x04\b\x13\x10\x14J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01\"0\n" +
 	"\aKeeping\x12%\n" +
-	"\x06zoning\x18\x01 \x01(\v2\r.kedge.ZoningR\x06zoning\"#\n" +
+	"\x06zoning\x18\x01 \x01(\v2\r.kedge.ZoningR\x06zoning\"9\n" +
 	"\x06Zoning\x12\x19\n" +
-	"\btoo_wide\x18\x01 \x03(\tR\atooWide\"b\n" +
+	"\btoo_wide\x18\x01 \x03(\tR\atooWide\x12\x14\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\"b\n" +
 	"\vUnknownPins\x12\x18\n" +
 	"\asettled\x18\x01 \x03(\x04R\asettled\x12\x1a\n" +
 	"\brollback\x18\x02 \x01(\x04R\brollback\x12\x1d\n" +

@@ -60,13 +60,16 @@ type chain struct {
 	releases, takenBack, kept, drained int
 }
 
-func newChain(seed uint64, log func(string)) *chain {
+func newChain(seed uint64, log func(string), shape ...func(*world)) *chain {
 	c := &chain{calm: seed%calmEvery == 0}
 	newWorld(seed, log, func(w *world) {
 		c.w, w.chain, w.twist = w, c, plain
 		for i := range 2 * len(w.nodes) {
 			like := w.nodes[i]
 			w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", len(w.nodes)), domain: like.domain, diskless: like.diskless, disk: w.newDisk()})
+		}
+		for _, change := range shape {
+			change(w)
 		}
 		w.drainOdds = 1 + w.rand.IntN(8)
 		if seed%tightEvery == 0 {
@@ -151,7 +154,8 @@ func (c *chain) play() {
 	c.w.undo, c.quiet = nil, true
 	c.w.logf("healed")
 	for healed := c.w.now; c.w.violation == "" && !c.atRest(healed); {
-		if len(c.allocations) == 1 && c.allocations[0].keepers != nil && c.w.rand.IntN(200) == 0 { // the next job comes, whatever they still do
+		hasModel := func(a *allocation) bool { return a.keepers == nil }
+		if len(c.allocations) > 0 && !slices.ContainsFunc(c.allocations, hasModel) && c.w.rand.IntN(200) == 0 { // the next job comes, whatever they still do
 			c.allocate(c.w.ledger().Allocation)
 		}
 		if c.stepAll(); c.w.now.Sub(healed) > 4*healTime {

@@ -45,6 +45,7 @@ func checkRelease(w *world, l *leader) {
 		if l.ownDomains(keeps(f.id)) < 2 || slices.ContainsFunc(f.record.Bundles, func(b *pb.Bundle) bool { return l.ownDomains(owns(b)) < 2 }) {
 			w.violate("the donors were released, though checkpoint %d (pinned: %v) is neither durable nor in two new domains", f.id, f.pinned)
 		}
+		checkReleaseByRows(w, l, f)
 	}
 	if !w.chain.withKeepers(cat.Stored.Allocation) && !slices.ContainsFunc(w.runs, func(r *run) bool { return r.allocation.name == cat.Stored.Allocation && r.id == cat.Run.GetId() }) {
 		w.violate("the donors were released before the job ran on its new nodes")

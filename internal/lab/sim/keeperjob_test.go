@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 )
@@ -96,6 +98,9 @@ func (c *chain) leaveAsKeepers(a *allocation) {
 		f.expired = f.expired || !listed
 	}
 	c.end(a)
+	if stored.Allocation == a.name && stored.Handover == nil {
+		_ = ledger.EndLease(context.Background(), &storeClient{w: w}, stored) // as in their launcher, it only saves time
+	}
 	c.drained++
 }
 
@@ -112,6 +117,7 @@ func checkKeepersTakeOver(c *chain, a *allocation, stored *pb.Ledger) {
 	for _, n := range c.nodesOf(a) {
 		domains[n.domain] = true
 	}
+	checkKeepersRows(c, a)
 	switch {
 	case stored.Handover.GetUnasked():
 		c.w.violate("%s has claimed a job that it was not given", a.name)

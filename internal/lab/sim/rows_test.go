@@ -50,7 +50,7 @@ func (l *leader) rows(test func(*pb.Up) bool) int {
 func (l *leader) spansRows() bool {
 	found := map[string]bool{}
 	for n := range l.heard {
-		if n.row != "" && l.c.Standing(n.name).KeepsPace() {
+		if n.row != "" && l.allocations[n] == l.group.cat.Stored.Allocation && l.c.Standing(n.name).KeepsPace() {
 			found[n.row] = true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/control/placement"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 // Place returns where the node stands, for a placement.Cover.
@@ -71,3 +72,14 @@ func Apart(nodes []*Node) bool { return CoverOf(2, nodes...).Suffices() }
 
 // Cover is CoverOf for the copies that each bundle should have.
 func (f *Fleet) Cover(nodes ...*Node) placement.Cover { return CoverOf(f.CopiesWanted(), nodes...) }
+
+// Zoning describes the zones that the nodes have now.
+func Zoning(nodes []*Node) *pb.Zoning {
+	return placement.ZoningOf(func(yield func(placement.Place, []string) bool) {
+		for _, n := range nodes {
+			if !yield(n.Place(), n.hello.Within) {
+				return
+			}
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -40,7 +41,7 @@ func (h *Handover) Cede(command *pb.Command) func() (done bool, err error) {
 		}
 		cession := &pb.Cession{To: command.To, Kept: h.cat.History().OnNodesOnly(), Saved: h.cat.HasSaved}
 		if h.bids[command.To] != nil {
-			cession.Keeping = &pb.Keeping{}
+			cession.Keeping = &pb.Keeping{Zoning: fleet.Zoning(h.fleet.Live())}
 		}
 		if candidates := h.cat.Candidates(); len(candidates) > 0 {
 			cession.Newest = candidates[0].Record.Id

@@ -106,6 +106,9 @@ func (h *Handover) dependence() string {
 			return fmt.Sprintf("checkpoint %d (step %d) is neither durable nor in enough of the new domains", k.Record.Id, k.Record.Step)
 		}
 	}
+	if h.fleet.Overdue() { // it may have died with a copy that was counted
+		return "a node has not answered"
+	}
 	return ""
 }
 

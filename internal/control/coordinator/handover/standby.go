@@ -10,6 +10,7 @@ import (
 	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/control/coordinator/copies"
+	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -109,15 +110,18 @@ func (h *Handover) misfit(keepers []*pb.Hello) string {
 	sizes, slack := h.bundleSizes()
 	cover, shelves := placement.NewCover(2), make([]placement.Shelf, len(keepers))
 	var room, bytes int64
+	zoning := fleet.Zoning(h.fleet.Live())
 	for i, k := range keepers {
-		cover.Add(placement.Place{Rack: k.Domain})
-		shelves[i] = placement.Shelf{Name: k.Name, Place: placement.Place{Rack: k.Domain}, Room: k.Room - sizing.KeeperFetches*slack}
+		shelves[i] = placement.Shelf{Name: k.Name, Place: placement.PlaceIn(zoning, k), Room: k.Room - sizing.KeeperFetches*slack}
+		cover.Add(shelves[i].Place)
 		if k.Diskless && len(sizes) > 0 {
 			shelves[i].Room -= slices.Max(sizes)
 		}
 		room += min(k.Room, maxRoom)
 	}
-	if !cover.Suffices() {
+	if !cover.Suffices() && cover.Racks() > 1 {
+		return fmt.Sprintf("they are all in one domain, %s, whose loss would take every copy, and the job is to outlive that; ask for some nodes outside it", shelves[0].Place.Zone)
+	} else if !cover.Suffices() {
 		return "they are all in one domain, whose loss would take every copy; ask for nodes in two racks or more"
 	}
 	count, wanted := h.mostUndrained(), min(max(2, int(h.term.Settings().Copies)), cover.Racks())

@@ -65,7 +65,7 @@ func survey(key pb.MemoKey, holders []holder) *wholeSet {
 				continue
 			} else if compared != set.first[rank] {
 				compared = set.first[rank]
-				apart = holders[compared].node.Domain() != h.node.Domain()
+				apart = fleet.CoverOf(2, holders[compared].node, h.node).Suffices()
 			}
 			set.spread[rank] = set.spread[rank] || apart
 		}
@@ -105,11 +105,11 @@ func (re *Recaller) planFetches() {
 	}
 }
 
-// partner returns the node that copies n's memos, or nil. It stays the same for as long as it is well. Nodes get
+// partner returns the node that copies n's memos, or nil. It stays the same for as long as it is well, and far enough away. Nodes get
 // new partners once their state's size is known, which is just when these copies are under way.
 func (re *Recaller) partner(n *fleet.Node) *fleet.Node {
 	own := notesOf(n)
-	if own.partner == nil || !own.partner.Live() || re.fleet.Sick(own.partner) {
+	if own.partner == nil || !own.partner.Live() || re.fleet.Sick(own.partner) || !fleet.CoverOf(2, n, own.partner).Suffices() {
 		partners := re.roles.Partners(n)
 		if own.partner = nil; slices.ContainsFunc(partners, (*fleet.Node).Live) {
 			own.partner = partners[slices.IndexFunc(partners, (*fleet.Node).Live)]

@@ -18,6 +18,7 @@ const roomSlack = 8
 // zoning is what the zones were last drawn from.
 type zoning struct {
 	zonesDue bool
+	given    bool // see givenZones
 	changes  int
 	lasting  int                      // see countLasting
 	packing  float64                  // by how much the state compresses; 0 until that has been measured
@@ -93,16 +94,14 @@ func (z *zoning) NotePacking(ratio float64) { z.packing, z.zonesDue = ratio, tru
 // drawZones decides which domains wider than a rack the job is to outlive. Unlike the partners, that never lags, since a commit goes by it.
 func (ro *Roles) drawZones() {
 	ro.endRests()
-	if ro.countLasting(); !ro.misplaced && !ro.zonesDue {
+	zones, given := ro.givenZones()
+	if ro.countLasting(); !ro.misplaced && !ro.zonesDue && given == ro.given {
 		return
 	}
-	var zones map[string]string
-	if ro.cat.Shrinks() { // fewer nodes must not make the job outlive less
-		zones = ro.cat.Keepers.Zones
-	} else if ro.fleet.Layout.Nested() {
+	if !given && ro.fleet.Layout.Nested() {
 		zones = placement.Zones(ro.describeRacks(), ro.load())
 	}
-	ro.zonesDue, ro.members = false, map[string][]*fleet.Node{}
+	ro.zonesDue, ro.given, ro.members = false, given, map[string][]*fleet.Node{}
 	for _, n := range ro.fleet.Live() {
 		zone := zones[n.Domain()]
 		if zone != "" {
@@ -113,6 +112,21 @@ func (ro *Roles) drawZones() {
 			ro.NoteFleetMoved()
 		}
 	}
+}
+
+// givenZones returns the job's own zones, for as long as nodes wait to leave its checkpoints to keepers. Fewer nodes must not make the job outlive less.
+func (ro *Roles) givenZones() (zones map[string]string, given bool) {
+	zoning := ro.cat.Stored.Keeping.GetZoning()
+	if ro.cat.Shrinks() {
+		return ro.cat.Keepers.Zones, true
+	} else if zoning == nil || !ro.cat.HasDonors() {
+		return nil, false
+	}
+	zones = map[string]string{}
+	for rack, nodes := range ro.fleet.Layout.Racks() {
+		zones[rack] = placement.PlaceIn(zoning, nodes[0].Hello()).Zone
+	}
+	return zones, true
 }
 
 func (ro *Roles) describeRacks() []placement.Rack {
