@@ -2,7 +2,6 @@ package topology
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -11,82 +10,66 @@ import (
 
 // What a column's heading says that it has. Any other column, such as a slot or a serial number, is passed over.
 var (
-	hostHeading = heading(`node|host|server|machine`)
-	rackHeading = heading(`rack|cabinet|(failure ?)?domain`)
-	// A rack stands in one place, so two places that have a rack of the same name have two racks.
-	placeHeading = heading(`row|aisle|pod|room|hall|floor|building|site`)
-	// A rack can have two supplies, and stays one rack.
-	supplyHeading = heading(`(power ?)?(circuit|feed|zone)|power|pdu|cdu|group`)
+	hostHeading  = heading(`node|host|server|machine`)
+	rackHeading  = heading(`rack|cabinet|(failure ?)?domain`)
+	widerHeading = heading(`row|aisle|pod|room|hall|floor|building|site|(power ?)?(circuit|feed|zone)|power|pdu|cdu|group`)
 
-	callsItselfRack = regexp.MustCompile(`^(rack|cab)`)
-	cellPatterns    = []*regexp.Regexp{cellsBetween(";"), cellsBetween(`\t`), cellsBetween(",")}
-	word            = regexp.MustCompile(`(?:\[[^\]]*\]|"[^"]*"|\S)+`)
+	// numbered is the one use of a number sign that cannot be a comment, as in Rack #2.
+	numbered = regexp.MustCompile(`^[a-z ]*# ?\d+$`)
+	dnsName  = regexp.MustCompile(`\.[a-z]{2,}$`)
 )
 
+const twoColumns = "or write just two columns, as in `n[001-032] row1/rack1`"
+
 func heading(names string) *regexp.Regexp {
-	return regexp.MustCompile(`^(` + names + `)s?([ _-]?(name|list|id|number|no\.?)s?)?$`)
+	return regexp.MustCompile(`^(` + names + `)s?([ _-]?(name|list|id|number|no\.?|#)s?)?$`)
 }
 
-// cellsBetween matches a cell with the separator before it. A separator within brackets or quotes is none.
-func cellsBetween(separator string) *regexp.Regexp {
-	return regexp.MustCompile(separator + `((?:\[[^\]]*\]|"[^"]*"|[^` + separator + `])*)`)
-}
+// header is the line of a table that names its columns.
+type header []string
 
-// sheet is a table with a header, or with more than two columns.
-type sheet struct {
-	split      func(string) []string
-	header     []string // nil if there is none
-	rows       []line
-	host, rack int
-	cells      [][]string // by row
-}
-
-// splitters returns the ways to cut a line into cells. Only a header shows that spaces separate columns.
-func splitters(spaces bool) (all []func(string) []string) {
-	for i, separator := range []string{";", "\t", ","} {
-		all = append(all, func(text string) (cells []string) {
-			for _, match := range cellPatterns[i].FindAllStringSubmatch(separator+text, -1) {
-				cells = append(cells, match[1])
-			}
-			return cells
-		})
-	}
-	if spaces {
-		all = append(all, func(text string) []string { return word.FindAllString(text, -1) })
-	}
-	return all
-}
-
-// headed returns the table below the first line that has a heading for hosts and one for racks, or nil.
-func headed(lines []line) *sheet {
-	const mostTitleLines = 10
-	ways := splitters(true)
-	for i, l := range lines[:min(len(lines), mostTitleLines)] {
-		for _, split := range ways {
-			s := &sheet{split: split, header: split(l.text), rows: lines[i+1:]}
-			for j, cell := range s.header {
-				s.header[j] = domainName(cell)
-			}
-			if s.host, s.rack = slices.IndexFunc(s.header, hostHeading.MatchString), slices.IndexFunc(s.header, rackHeading.MatchString); min(s.host, s.rack) >= 0 {
-				return s
-			}
+func (h header) columns(kind *regexp.Regexp) (found []int) {
+	for column, name := range h {
+		if kind.MatchString(name) {
+			found = append(found, column)
 		}
 	}
-	return nil
+	return found
+}
+
+// hosts returns the columns that could have the hosts. An inventory may head them just `name`.
+func (h header) hosts() []int {
+	if found := h.columns(hostHeading); found != nil || !slices.Contains(h, "name") {
+		return found
+	}
+	return []int{slices.Index(h, "name")}
+}
+
+func (h header) isOne() bool { return h.hosts() != nil && h.columns(rackHeading) != nil }
+
+// only fails unless exactly one column could have what is asked for.
+func (h header) only(what string, columns []int) error {
+	if len(columns) == 1 {
+		return nil
+	}
+	return fmt.Errorf("the columns %q and %q could both have the %s: remove or rename one, %s", h[columns[0]], h[columns[1]], what, twoColumns)
+}
+
+// sheet is a table with a header.
+type sheet struct {
+	header  header
+	records []record
 }
 
 // plain reports whether the header adds nothing to `HOSTLIST DOMAIN`.
-func (s *sheet) plain() bool { return len(s.header) == 2 && s.host == 0 }
+func (s *sheet) plain() bool { return len(s.header) == 2 && s.header.hosts()[0] == 0 }
 
-// headless returns the table, if every line has the same number of columns, and more than two. Otherwise it returns nil.
-func headless(lines []line) *sheet {
-	for _, split := range splitters(false) {
-		if len(lines) == 0 {
-			break
-		}
-		width := len(split(lines[0].text))
-		if width > 2 && !slices.ContainsFunc(lines, func(l line) bool { return len(split(l.text)) != width }) {
-			return &sheet{split: split, rows: lines}
+// misfit fails if some line has more or fewer cells than the header. Its cells may then stand under the wrong headings.
+func (s *sheet) misfit() error {
+	for _, r := range s.records {
+		if len(r.cells) != len(s.header) {
+			return fmt.Errorf("line %d has %d cells, and the header has %d (%.200s): give each line a cell for each heading, separate them with commas, "+
+				"quote a list of hosts, and put a comment on a line of its own; %s", r.line, len(r.cells), len(s.header), strings.Join(s.header, ", "), twoColumns)
 		}
 	}
 	return nil
@@ -94,135 +77,70 @@ func headless(lines []line) *sheet {
 
 // read hands each host to found, with its location.
 func (s *sheet) read(found func(host string, at Location)) error {
-	if err := s.cut(); err != nil {
+	hosts, racks, wider := s.header.hosts(), s.header.columns(rackHeading), s.header.columns(widerHeading)
+	if err := cmp.Or(s.header.only("hosts", hosts), s.header.only("racks", racks), s.misfit()); err != nil {
 		return err
 	}
-	wider, err := s.widerColumns()
-	if err != nil {
-		return err
+	rack := racks[0]
+	for _, column := range append(racks, wider...) {
+		if err := cmp.Or(s.checkNames(column), s.checkWhole(rack, column)); err != nil {
+			return err
+		}
 	}
-	// Where each row has its rack 1, only the whole path tells the racks apart.
-	byPath, named := slices.ContainsFunc(wider, func(column int) bool { return s.straddler(column) != "" }), 0
-	for i, cells := range s.cells {
+	slices.SortStableFunc(wider, func(a, b int) int { return s.distinct(a) - s.distinct(b) })
+	named := 0
+	for _, r := range s.records {
 		var path []string
 		for _, column := range wider {
-			if name := domainName(cells[column]); name != "" {
-				path = append(path, name)
-			} else {
-				return fmt.Errorf("line %d: column %d is empty: fill it in on every line, or remove the column", s.rows[i].number, column+1)
-			}
+			path = append(path, r.cells[column])
 		}
-		rack := domainName(cells[s.rack])
-		at := fromPath(strings.Join(append(path, rack), "/"))
-		if !byPath {
-			at.Rack = rack
-		}
-		hosts, err := Expand(strings.ReplaceAll(cells[s.host], `"`, ""))
-		named += len(hosts)
+		at := fromPath(strings.Join(append(path, r.cells[rack]), "/"))
+		at.Rack = fromPath(r.cells[rack]).Rack
+		names, err := Expand(r.cells[hosts[0]])
+		named += len(names)
 		if err := cmp.Or(err, CheckCount(named)); err != nil {
-			return fmt.Errorf("line %d: %w", s.rows[i].number, err)
+			return fmt.Errorf("line %d: %w", r.line, err)
 		}
-		for _, host := range hosts {
+		for _, host := range names {
 			found(host, at)
 		}
 	}
 	return nil
 }
 
-// cut splits the rows into cells, and finds the racks' column if there is no header.
-func (s *sheet) cut() error {
-	for _, l := range s.rows {
-		s.cells = append(s.cells, s.split(l.text))
-	}
-	if s.header == nil {
-		if s.rack = s.findRacks(); s.rack < 0 {
-			return errors.New("line 1: the file has more than two columns, and does not say which has the racks: add a header such as `node,rack,row`")
-		}
-	}
-	for i, cells := range s.cells {
-		surplus := s.header != nil && len(cells) > len(s.header) && domainName(strings.Join(cells[len(s.header):], "")) != ""
-		cells = append(cells, make([]string, max(0, len(s.header)-len(cells)))...)
-		if s.cells[i] = cells; surplus || domainName(cells[s.rack]) == "" || strings.Count(s.rows[i].text, `"`)%2 != 0 {
-			return fmt.Errorf("line %d: %.80q does not fit the columns: give it hosts and a rack, and quote a list of hosts", s.rows[i].number, s.rows[i].text)
+// checkNames fails unless each cell of a column is the name of a failure domain.
+func (s *sheet) checkNames(column int) error {
+	for _, r := range s.records {
+		switch name := r.cells[column]; {
+		case name == "":
+			return fmt.Errorf("line %d: column %d is empty: fill in the %s on every line, or remove the column", r.line, column+1, s.header[column])
+		case strings.Contains(name, "#") && !numbered.MatchString(name):
+			return fmt.Errorf("line %d: the number sign in %.80q could begin a comment: put a comment on a line of its own, or take the sign out of the name", r.line, name)
+		case s.header[column] == "domain" && dnsName.MatchString(name):
+			return fmt.Errorf("line %d: %.80q could be a domain of DNS: head the column of the racks `rack`, and give this one another heading if it is not that", r.line, name)
 		}
 	}
 	return nil
 }
 
-// findRacks returns the column whose names all say that they are racks. Failing that it is the second, if that
-// groups the hosts, and each later column groups those groups. Slots taken for racks would put both copies in one rack.
-func (s *sheet) findRacks() int {
-	for column := 1; column < len(s.cells[0]); column++ {
-		if !slices.ContainsFunc(s.cells, func(cells []string) bool { return !callsItselfRack.MatchString(domainName(cells[column])) }) {
-			return column
+// checkWhole fails if a column would split a rack. Nothing tells rows that each have a rack 1 from shelves, or from the numbers of lines.
+func (s *sheet) checkWhole(rack, column int) error {
+	first := map[string]string{}
+	for _, r := range s.records {
+		name, place := r.cells[rack], r.cells[column]
+		if before, known := first[name]; known && before != place {
+			return fmt.Errorf("line %d: %.80s has more than one %s, %.80s and %.80s: if those are two racks, give each a name of its own, such as `%.80[4]s-%.80[2]s`; "+
+				"if it is one, give all its nodes the same %[3]s, or remove that column; %[6]s", r.line, name, s.header[column], before, place, twoColumns)
 		}
-	}
-	s.rack = 1
-	for column := 2; column < len(s.cells[0]); column++ {
-		if s.straddler(column) != "" {
-			return -1
-		}
-	}
-	listsSeveral := func(cells []string) bool { return strings.ContainsAny(cells[s.host], "[,") }
-	if s.distinct(1) == len(s.cells) && !slices.ContainsFunc(s.cells, listsSeveral) {
-		return -1
-	}
-	return 1
-}
-
-// widerColumns returns those that have domains wider than a rack, from the widest down.
-func (s *sheet) widerColumns() (columns []int, err error) {
-	for column := range max(len(s.header), len(slices.Concat(s.cells[:min(1, len(s.cells))]...))) {
-		blank := func(cells []string) bool { return domainName(cells[column]) == "" }
-		switch {
-		case column == s.host || column == s.rack:
-		case s.header == nil:
-			if s.straddler(column) == "" && !slices.ContainsFunc(s.cells, blank) {
-				columns = append(columns, column)
-			}
-		case column >= len(s.header):
-		case supplyHeading.MatchString(s.header[column]), placeHeading.MatchString(s.header[column]):
-			columns = append(columns, column)
-		}
-	}
-	if err := s.checkSupplies(columns); err != nil {
-		return nil, err
-	}
-	slices.SortStableFunc(columns, func(a, b int) int { return s.distinct(a) - s.distinct(b) })
-	return columns, nil
-}
-
-// checkSupplies fails if some nodes of a rack have one supply, and some another.
-func (s *sheet) checkSupplies(wider []int) error {
-	places := slices.DeleteFunc(slices.Clone(wider), func(column int) bool { return s.header == nil || !placeHeading.MatchString(s.header[column]) })
-	for _, column := range wider {
-		if rack := s.straddler(column, places...); rack != "" {
-			return fmt.Errorf("%s has more than one %s: give all of a rack's nodes the same, or remove that column", rack, s.header[column])
-		}
+		first[name] = place
 	}
 	return nil
-}
-
-// straddler returns a rack that has two names in a column, or "". Racks that differ in one of the other columns are not the same.
-func (s *sheet) straddler(column int, others ...int) string {
-	seen := map[string]string{}
-	for _, cells := range s.cells {
-		rack, name := domainName(cells[s.rack]), domainName(cells[column])
-		for _, other := range others {
-			rack = domainName(cells[other]) + "/" + rack
-		}
-		if before, known := seen[rack]; known && before != name {
-			return rack
-		}
-		seen[rack] = name
-	}
-	return ""
 }
 
 func (s *sheet) distinct(column int) int {
 	seen := map[string]bool{}
-	for _, cells := range s.cells {
-		seen[domainName(cells[column])] = true
+	for _, r := range s.records {
+		seen[r.cells[column]] = true
 	}
 	return len(seen)
 }

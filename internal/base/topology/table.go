@@ -28,8 +28,6 @@ type table struct {
 	lines   []line
 	domains map[string]string // by host
 	commas  *regexp.Regexp    // the form of the lines that have any
-	slurm   bool              // some line is Slurm's
-	parsed  bool              // every line has been understood
 	tree    slurmTree
 }
 
@@ -38,6 +36,9 @@ func (t *table) read(found func(host string, at Location)) error {
 	t.domains, t.tree.parents = map[string]string{}, map[string][]string{}
 	named := 0
 	for _, l := range t.lines {
+		if l.cutsName {
+			return fmt.Errorf("line %d: a number sign begins a comment, and here it may be part of a name: take it out of the name, or put the comment on a line of its own", l.number)
+		}
 		hosts, domain, err := t.parse(l.text)
 		named += len(hosts)
 		if err := cmp.Or(err, CheckCount(named)); err != nil {
@@ -48,14 +49,12 @@ func (t *table) read(found func(host string, at Location)) error {
 			found(host, at)
 		}
 	}
-	t.parsed = true
 	return nil
 }
 
 // parse reads `HOSTLIST DOMAIN`, or a line of Slurm's topology.conf.
 func (t *table) parse(line string) (hosts []string, domain string, err error) {
 	if strings.Contains(line, "=") {
-		t.slurm = true
 		return t.tree.parse(strings.ReplaceAll(line, `"`, ""))
 	}
 	line = strings.Trim(line, ",; \t")
@@ -65,7 +64,7 @@ func (t *table) parse(line string) (hosts []string, domain string, err error) {
 	}
 	match := form.FindStringSubmatch(line)
 	if match == nil || domainName(match[2]) == "" {
-		return nil, "", fmt.Errorf("%.80q is not two columns, a host list and a domain, such as `n[001-032],n040 rack1`: give other columns a header such as `node,rack,row`, and quote a name with spaces", line)
+		return nil, "", fmt.Errorf("%.80q is not two columns, a host list and a domain, such as `n[001-032],n040 rack1`: if there are more, add a header such as `node,rack,row` that is no comment, and separate the columns with commas; quote a name with spaces", line)
 	}
 	if strings.ContainsAny(enclosed.ReplaceAllString(line, ""), ",;") {
 		if t.commas = cmp.Or(t.commas, form); form != t.commas {

@@ -11,7 +11,10 @@ import (
 // Text returns a file that a person or a spreadsheet saved, as UTF-8 with plain
 // line ends, spaces and quotes. What cannot be seen is dropped: it would make two
 // names of one.
-func Text(data []byte) string {
+func Text(data []byte) string { return strings.ReplaceAll(withApostrophes(data), "'", `"`) }
+
+// withApostrophes is Text for a table, in which only a double quote encloses a cell.
+func withApostrophes(data []byte) string {
 	// The decoders replace what they cannot read, and do not fail.
 	data, _, _ = transform.Bytes(encoding.BOMOverride(encoding.UTF8.NewDecoder()), data)
 	return strings.Map(func(r rune) rune {
@@ -20,6 +23,8 @@ func Text(data []byte) string {
 			return '\n'
 		case unicode.Is(unicode.Zs, r):
 			return ' '
+		case strings.ContainsRune("'‘’", r):
+			return '\''
 		case unicode.Is(unicode.Quotation_Mark, r):
 			return '"'
 		case unicode.Is(unicode.Cf, r), r == '\x1a': // the latter ends a DOS file

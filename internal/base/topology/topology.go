@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -69,13 +70,17 @@ func fromPath(path string) Location {
 
 // line is one that is not empty, without its comment, and with those that continue it.
 type line struct {
-	number int
-	text   string
+	number   int
+	text     string
+	cutsName bool // what was taken for its comment may be the end of a name, as in Rack #2
 }
+
+var numberSignInName = regexp.MustCompile(`^[^#=]*([a-z] ?#\d|\b(rack|cab|cabinet) ?#)`)
 
 func linesOf(data []byte) (lines []line) {
 	var text string
 	for i, part := range strings.Split(strings.ToLower(Text(data))+"\n", "\n") {
+		cutsName := numberSignInName.MatchString(part)
 		part, _, _ = strings.Cut(part, "#")
 		part, continued := strings.CutSuffix(strings.TrimRight(part, " \t"), `\`)
 		if text != "" {
@@ -85,7 +90,7 @@ func linesOf(data []byte) (lines []line) {
 			continue
 		}
 		if strings.Trim(text, "\",; \t") != "" {
-			lines = append(lines, line{i + 1, text})
+			lines = append(lines, line{i + 1, text, cutsName})
 		}
 		text = ""
 	}
@@ -97,19 +102,16 @@ func fromFile(node, path string) (Location, error) {
 	if err != nil {
 		return Location{}, err
 	}
-	node, lines := strings.ToLower(node), linesOf(data)
-	s := headed(lines)
+	node = strings.ToLower(node)
+	s := headed(withApostrophes(data))
 	if s != nil && !s.plain() {
 		return find(node, s.read)
 	}
-	t := &table{lines: lines}
+	t := &table{lines: linesOf(data)}
 	at, err := find(node, t.read)
 	if err == nil {
 		at.Within = append(t.tree.within(at.Rack), at.Within...)
 		return at, nil
-	}
-	if s == nil && !t.slurm && !t.parsed {
-		s = headless(lines)
 	}
 	if s != nil {
 		return find(node, s.read)
