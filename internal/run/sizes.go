@@ -13,6 +13,11 @@ func checkSizes(c *Config) error {
 	if len(c.Sizes) == 0 {
 		return nil
 	}
+	for i, size := range c.Sizes[1:] {
+		if before := c.Sizes[i]; size >= 100 && size < 1000 && size > 8*before {
+			return errcode.New(errcode.Invalid, "--sizes has %d,%d, which may be one number or two: write no comma after the thousands, and put the largest size first", before, size)
+		}
+	}
 	l := mpi.LauncherOf(c.Command[0])
 	switch {
 	case slices.Min(c.Sizes) < 1 || slices.Max(c.Sizes) > ranks.Max:

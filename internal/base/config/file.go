@@ -18,9 +18,12 @@ import (
 )
 
 var (
-	sectionLine = regexp.MustCompile(`^\[([^]]*)\]\s*(?:[#;].*)?$`)
-	settingLine = regexp.MustCompile(`^(?:--)?([\w-]+)\s*=\s*(.*)$`)
-	valueText   = regexp.MustCompile(`^(?:'([^']*)'|"([^"]*)"|([^'"“‘#].*?))(?:\s+[#;].*)?$`)
+	sectionLine   = regexp.MustCompile(`^\[([^]]*)\]\s*(?:[#;].*)?$`)
+	settingLine   = regexp.MustCompile(`^(?:--)?([\w-]+)\s*=\s*(.*)$`)
+	valueText     = regexp.MustCompile(`^(?:'([^']*)'|"([^"]*)"|([^'"“‘#].*?))(?:\s+[#;].*)?$`)
+	bareSemicolon = regexp.MustCompile(`^[^'"#](?:\S#|[^#])*\s;`)
+	// commands are the settings that have a command as their value.
+	commands = []string{"notify", "check", "shell"}
 )
 
 // readFile checks every key in the file, whichever command it is for, so that a
@@ -76,6 +79,9 @@ func (p *parser) line(text, origin string) error {
 	k := key{p.scope, strings.ReplaceAll(strings.ToLower(match[1]), "_", "-")}
 	if err := p.check(k); err != nil {
 		return err
+	}
+	if slices.Contains(commands, k.flag) && bareSemicolon.MatchString(match[2]) {
+		return errors.New("a semicolon after a space may begin a comment or a second command; put the whole command in quotes, and any comment after them")
 	}
 	value, err := parseValue(match[2])
 	p.settings[k] = setting{value, origin}

@@ -45,6 +45,8 @@ var (
 	numberType = regexp.MustCompile(`^(u?int|float)\d*(Slice)?$`)
 	// The groups are the sign, and the number without its leading zeros.
 	numberText = regexp.MustCompile(`^(?:\+|(-))?0*((?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)$`)
+	// thousands is what follows the comma in 2,048.
+	thousands = regexp.MustCompile(`^0\d\d\s*$`)
 )
 
 type decimal struct{ pflag.Value }
@@ -55,6 +57,9 @@ func (d decimal) Set(text string) error {
 		numbers = strings.Split(text, ",")
 	}
 	for i, number := range numbers {
+		if i > 0 && thousands.MatchString(number) {
+			return errors.New("a comma separates the numbers of a list, so write each with no comma after its thousands, as in 2048,1984")
+		}
 		match := numberText.FindStringSubmatch(strings.TrimSpace(number))
 		if match == nil {
 			return errors.New("write a decimal number, with no unit or separator")
