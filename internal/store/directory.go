@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -198,7 +199,7 @@ func (d *directory) readWhole(ctx context.Context, key string) ([]byte, error) {
 	defer file.Close()
 	info, err := file.Stat()
 	if err == nil {
-		err = checkSmall(file.Name(), info.Size())
+		err = cmp.Or(d.checkAuthor(key, info), checkSmall(file.Name(), info.Size()))
 	}
 	if err != nil {
 		return nil, err

@@ -3,9 +3,9 @@ package store
 import (
 	"cmp"
 	"context"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
@@ -33,12 +33,6 @@ func (d *directory) asOwner(ctx context.Context, key string, check func(key stri
 	})
 }
 
-// topDirs are those that Kedge keeps in a store.
-var topDirs = []string{"log", "lease", "reserve", "checkpoints"}
-
-// topSigns are the other names there that change what Kedge does, and that a store may lack.
-var topSigns = []string{"identity.pem", "legs", "unheard-pins", ".kedge-input", ".kedge-stopped"}
-
 func (d *directory) checkClosed(key string, aliases ...int) error {
 	path, err := filepath.EvalSymlinks(d.path(key))
 	if err != nil {
@@ -60,10 +54,25 @@ func (d *directory) checkOwn(key string, aliases ...int) error {
 			_ = os.Mkdir(d.path(name), 0o700) // before another user does; it exists, or nobody can write here
 		}
 	}
-	for _, name := range slices.Concat(topDirs, topSigns) {
-		if err := ignoreMissing(vfs.CheckOwn(d.path(name), vfs.Shared, aliases...)); err != nil {
-			return err
+	entries, err := os.ReadDir(d.root)
+	for _, entry := range entries {
+		if err == nil && IsOwn(entry.Name()) {
+			err = ignoreMissing(vfs.CheckOwn(d.path(entry.Name()), vfs.Shared, aliases...))
 		}
 	}
-	return nil
+	return err
+}
+
+// checkAuthor refuses an open file that a stranger has put under one of Kedge's names, as one can at any time if the top is open to a group.
+// Whoever owns the log owns the store.
+func (d *directory) checkAuthor(key string, file fs.FileInfo) error {
+	author := vfs.Owner(file)
+	if author == os.Geteuid() || author == 0 || !IsOwn(key) {
+		return nil
+	}
+	log, err := os.Stat(d.path("log"))
+	if err != nil || author == vfs.Owner(log) {
+		return ignoreMissing(err)
+	}
+	return errcode.New(errcode.Denied, "%s belongs to user %d, and the store to user %d, so it is not believed: remove it, or give the whole store one owner", d.path(key), author, vfs.Owner(log))
 }

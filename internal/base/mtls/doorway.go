@@ -3,29 +3,59 @@ package mtls
 import (
 	"context"
 	"math"
+	"net"
+	"sync"
+	"time"
 
 	"halyard.example/kedge/internal/base/rlimit"
 )
 
+const (
+	// idleAfter is how long a peer may leave its turn in a handshake unused, while others wait for its place.
+	idleAfter = 2 * time.Second
+	// sweepEvery also lets a newcomer's first message be answered before it is judged.
+	sweepEvery = 100 * time.Millisecond
+)
+
 // Doorway bounds a listener's connections that have shown no credentials yet, since anyone can open them.
-// Further ones wait in the kernel's queue, where they take no descriptor.
-type Doorway chan struct{}
+// Further ones wait in the kernel's queue, where they take no descriptor. Idle ones make way for those.
+type Doorway struct {
+	places chan struct{}
+	inside sync.Map // of time.Time, when each net.Conn came in
+}
 
 // NewDoorway has room for a quarter of this process's descriptors.
-func NewDoorway() Doorway {
+func NewDoorway() *Doorway {
 	files, limited := rlimit.OpenFiles.Value()
 	if !limited {
 		files = math.MaxInt32
 	}
-	return make(Doorway, max(1, files/4))
+	return &Doorway{places: make(chan struct{}, max(1, files/4))}
 }
 
-// Enter waits for room, unless ctx ends. The caller leaves once the handshake is over.
-func (d Doorway) Enter(ctx context.Context) (leave func()) {
-	select {
-	case d <- struct{}{}:
-		return func() { <-d }
-	case <-ctx.Done():
-		return func() {}
+// Enter waits for room, unless ctx ends. The caller leaves once the handshake is over, or has failed.
+func (d *Doorway) Enter(ctx context.Context, conn net.Conn) (leave func()) {
+	for {
+		select {
+		case d.places <- struct{}{}:
+			d.inside.Store(conn, time.Now())
+			return func() {
+				d.inside.Delete(conn)
+				<-d.places
+			}
+		case <-ctx.Done():
+			return func() {}
+		case <-time.After(sweepEvery):
+			d.closeIdle()
+		}
 	}
+}
+
+func (d *Doorway) closeIdle() {
+	d.inside.Range(func(key, entered any) bool {
+		if conn := key.(net.Conn); time.Since(entered.(time.Time)) >= sweepEvery && awaited(conn) >= idleAfter {
+			conn.Close()
+		}
+		return true
+	})
 }

@@ -36,7 +36,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, serve
 			Sleep(ctx, acceptPause)
 			continue
 		}
-		leave := doorway.Enter(ctx)
+		leave := doorway.Enter(ctx, raw)
 		go func() {
 			handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
 			link, err := newLink(handshake, raw, config, tls.Server)

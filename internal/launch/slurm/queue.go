@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -99,6 +100,11 @@ func Waiting(ctx context.Context, p Patience, ids []string) ([]string, error) {
 
 // Cancel ends other jobs of the chain.
 func Cancel(ctx context.Context, p Patience, ids ...string) error {
+	for _, id := range ids {
+		if _, err := strconv.ParseUint(id, 10, 32); err != nil { // they come from a file, and scancel has flags that name many jobs
+			return fmt.Errorf("%.40q is not the ID of a job", id)
+		}
+	}
 	_, err := p.output(ctx, "scancel", append([]string{"--quiet"}, ids...)...)
 	return err
 }

@@ -83,11 +83,12 @@ func (d *Disk) measure() bool {
 	return d.limit > before
 }
 
+// otherHomes returns this user's. In a directory that all users share, a stranger's could have pipes and links under any name.
 func (d *Disk) otherHomes() (homes []string) {
 	entries, _ := os.ReadDir(d.root)
 	for _, e := range entries {
 		home := filepath.Join(d.root, e.Name())
-		if strings.HasPrefix(e.Name(), homePrefix) && e.IsDir() && home != d.home {
+		if strings.HasPrefix(e.Name(), homePrefix) && e.IsDir() && home != d.home && vfs.CheckOwn(home, vfs.Private) == nil {
 			homes = append(homes, home)
 		}
 	}

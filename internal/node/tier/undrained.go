@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
-
-	"halyard.example/kedge/internal/base/vfs"
 )
 
 // OtherHomes returns this user's homes in root that have bundles, other than that of the given store.
@@ -13,7 +11,7 @@ import (
 func OtherHomes(root, identity string) (undrained map[string]bool) {
 	undrained = map[string]bool{}
 	for _, home := range (&Disk{root: root}).otherHomes() {
-		if filepath.Base(home) == homePrefix+identity || vfs.CheckOwn(home, vfs.Private) != nil {
+		if filepath.Base(home) == homePrefix+identity {
 			continue
 		}
 		durable, _ := os.ReadFile(filepath.Join(home, dispensableName))

@@ -50,7 +50,7 @@ func (w Wire) Serve(ctx context.Context, listener net.Listener, config *tls.Conf
 			time.Sleep(beatInterval)
 			continue
 		}
-		leave := doorway.Enter(ctx)
+		leave := doorway.Enter(ctx, raw)
 		group.Go(func() {
 			c, err := handshake(ctx, raw, mtls.Server, config, w)
 			if leave(); err == nil {
