@@ -24,6 +24,18 @@ first_at_exit() { first_steps=("$1" "${first_steps[@]}"); }
 # at_exit COMMAND: runs after they have ended. It undoes mounts and the like.
 at_exit() { last_steps+=("$1"); }
 
+# Without root, scripts share their process IDs, and that of a process which has ended is soon another script's. So `kill` leaves out what this one has not started.
+if [ -n "${TEST_CASE:-}" ] && [ -z "${SCRATCH:-}" ]; then
+  kill() {
+    local word words=() variables
+    for word; do
+      variables=()
+      [[ ! $word =~ ^[0-9]+$ || $1 = -l ]] || mapfile -d '' variables <"/proc/$word/environ"
+      [[ ${#variables[@]} != 0 && " ${variables[*]} " != *" TEST_CASE=$TEST_CASE "* ]] || words+=("$word")
+    done 2>/dev/null
+    builtin kill "${words[@]}"
+  }
+fi
 # kill_tree PID: a stopped parent reaps no child, so no ID is used again meanwhile.
 kill_tree() {
   local child

@@ -111,7 +111,7 @@ func (s script) run(env []string, stall time.Duration) (outcome, error) {
 	defer cancel()
 	began := time.Now()
 	cmd := exec.CommandContext(ctx, testenv.Path("test", "run", "sandbox"), append([]string{"--net"}, argv...)...)
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), log, log
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(append(os.Environ(), env...), "TEST_CASE="+log.Name()), log, log
 	if err := cmd.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
 		return outcome{}, err
 	}

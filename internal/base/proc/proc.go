@@ -75,6 +75,15 @@ func (id ID) Ended() bool {
 	return now.Zombie || id.Birth != "" && now.ID != id
 }
 
+// SignalGroup signals the group that the process leads, or led until it ended, and reports whether that has a member.
+// The number of an empty group is free for a new process, which may lead a group of its own.
+func (id ID) SignalGroup(s syscall.Signal) bool {
+	if now, err := Find(id.PID); err == nil && now.ID != id {
+		return false
+	}
+	return syscall.Kill(-id.PID, s) == nil
+}
+
 // Signal signals the process, unless it has gone. It compares the birth once it has a
 // handle, which therefore cannot be a later process's.
 func (id ID) Signal(s syscall.Signal) error {

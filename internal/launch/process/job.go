@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/proc"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 )
@@ -33,7 +34,7 @@ type Job struct {
 	stopped int
 
 	mu     sync.Mutex
-	groups map[int]bool // process groups that may have members
+	groups map[proc.ID]bool // process groups that may have members
 	unread []*os.File   // the ropes for AwaitShells
 	killed []int        // that orphans has yet to hear of
 }
@@ -48,7 +49,7 @@ type Options struct {
 
 // New returns a job with no processes yet.
 func New(o Options) *Job {
-	return &Job{options: o, cancel: func() {}, over: make(chan struct{}), groups: map[int]bool{}}
+	return &Job{options: o, cancel: func() {}, over: make(chan struct{}), groups: map[proc.ID]bool{}}
 }
 
 // Go returns a job that runs work in place of processes. The work calls done once, and may then tidy up.
@@ -89,10 +90,11 @@ func (j *Job) add(name string, origin supervisor.Origin, cmd *exec.Cmd, start fu
 	if err := start(); err != nil {
 		return fmt.Errorf("start %s: %w", name, err)
 	}
-	pid := cmd.Process.Pid
+	found, _ := proc.Find(cmd.Process.Pid) // it has not been reaped
+	leader := proc.ID{PID: cmd.Process.Pid, Birth: found.Birth}
 	j.mu.Lock()
-	j.groups[pid] = true
-	j.sweeper.tell(pid)
+	j.groups[leader] = true
+	j.sweeper.tell(leader.PID)
 	j.mu.Unlock()
 	j.alive.Go(func() {
 		if err := cmd.Wait(); !cmd.ProcessState.Success() {
@@ -102,17 +104,16 @@ func (j *Job) add(name string, origin supervisor.Origin, cmd *exec.Cmd, start fu
 			}
 			j.Finish(e)
 		}
-		j.clear(pid, !cmd.ProcessState.Exited())
+		j.clear(leader, !cmd.ProcessState.Exited())
 	})
 	return nil
 }
 
 // clear ends what is left of a group whose leader has exited. A launcher inside a
-// script needs a moment to end its ranks. No other group can get the number
-// while this one has members.
-func (j *Job) clear(group int, leaderKilled bool) {
-	if j.options.Gentle && syscall.Kill(-group, syscall.SIGTERM) == nil {
-		for began := time.Now(); time.Since(began) < waits.TermGrace && syscall.Kill(-group, 0) == nil; {
+// script needs a moment to end its ranks.
+func (j *Job) clear(group proc.ID, leaderKilled bool) {
+	if j.options.Gentle && group.SignalGroup(syscall.SIGTERM) {
+		for began := time.Now(); time.Since(began) < waits.TermGrace && group.SignalGroup(0); {
 			time.Sleep(waits.TermGrace / 100)
 		}
 	}
@@ -120,9 +121,9 @@ func (j *Job) clear(group int, leaderKilled bool) {
 	defer j.mu.Unlock()
 	j.signalGroup(group, syscall.SIGKILL) // it is usually empty
 	delete(j.groups, group)
-	j.sweeper.tell(-group)
+	j.sweeper.tell(-group.PID)
 	if leaderKilled {
-		j.killed = append(j.killed, group)
+		j.killed = append(j.killed, group.PID)
 	}
 	j.orphan(j.killed)
 	j.killed = nil
@@ -206,11 +207,11 @@ func (j *Job) signal(s syscall.Signal) {
 }
 
 // signalGroup needs j.mu.
-func (j *Job) signalGroup(group int, s syscall.Signal) {
-	if s == syscall.SIGKILL && j.options.Orphaned != nil && syscall.Kill(-group, 0) == nil {
-		j.killed = append(j.killed, members(group)...)
+func (j *Job) signalGroup(group proc.ID, s syscall.Signal) {
+	if s == syscall.SIGKILL && j.options.Orphaned != nil && group.SignalGroup(0) {
+		j.killed = append(j.killed, members(group.PID)...)
 	}
-	_ = syscall.Kill(-group, s) // it may have just exited
+	group.SignalGroup(s)
 }
 
 func members(group int) (pids []int) {

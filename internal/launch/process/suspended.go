@@ -3,7 +3,6 @@ package process
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,8 +21,12 @@ func (j *Job) Suspended() int {
 	}
 	if time.Since(j.scanned) > waits.LookEvery {
 		j.mu.Lock()
-		roots := slices.Sorted(maps.Keys(j.groups))
+		var roots []int
+		for leader := range j.groups {
+			roots = append(roots, leader.PID)
+		}
 		j.mu.Unlock()
+		slices.Sort(roots)
 		j.scanned, j.stopped = time.Now(), firstStopped(roots)
 	}
 	return j.stopped
