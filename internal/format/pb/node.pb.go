@@ -2716,7 +2716,8 @@ type Outcome struct {
 	Id            uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"` // set once saved
 	Durable       bool                   `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`
 	Skip          *Skip                  `protobuf:"bytes,5,opt,name=skip,proto3" json:"skip,omitempty"`
-	Gone          bool                   `protobuf:"varint,6,opt,name=gone,proto3" json:"gone,omitempty"` // saved, but it can no longer become durable
+	Gone          bool                   `protobuf:"varint,6,opt,name=gone,proto3" json:"gone,omitempty"`                                    // saved, but it can no longer become durable
+	AwaitsStore   bool                   `protobuf:"varint,820,opt,name=awaits_store,json=awaitsStore,proto3" json:"awaits_store,omitempty"` // a pin that one row's loss could take, so a wait for it is one for its drain
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2789,6 +2790,13 @@ func (x *Outcome) GetSkip() *Skip {
 func (x *Outcome) GetGone() bool {
 	if x != nil {
 		return x.Gone
+	}
+	return false
+}
+
+func (x *Outcome) GetAwaitsStore() bool {
+	if x != nil {
+		return x.AwaitsStore
 	}
 	return false
 }
@@ -3577,14 +3585,15 @@ const file_node_proto_rawDesc = "" +
 	"\x10vouched_by_store\x18\x1e \x01(\x04R\x0evouchedByStore\x12\x1b\n" +
 	"\troom_beat\x18\x16 \x01(\x03R\broomBeat\x12\x1b\n" +
 	"\towed_pins\x18\x15 \x03(\x04R\bowedPins\x12'\n" +
-	"\x0funrecorded_pins\x18F \x03(\x04R\x0eunrecordedPins\"\x8e\x01\n" +
+	"\x0funrecorded_pins\x18F \x03(\x04R\x0eunrecordedPins\"\xb2\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x18\n" +
 	"\adurable\x18\x04 \x01(\bR\adurable\x12\x1f\n" +
 	"\x04skip\x18\x05 \x01(\v2\v.kedge.SkipR\x04skip\x12\x12\n" +
-	"\x04gone\x18\x06 \x01(\bR\x04gone\"\xc8\x02\n" +
+	"\x04gone\x18\x06 \x01(\bR\x04gone\x12\"\n" +
+	"\fawaits_store\x18\xb4\x06 \x01(\bR\vawaitsStore\"\xc8\x02\n" +
 	"\x06Choice\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +

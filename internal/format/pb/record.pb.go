@@ -758,38 +758,39 @@ func (x *Summary) GetDigest() []byte {
 
 // Record is a commit record. In the store it is the manifest.
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Step          int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	Parent        uint64                 `protobuf:"varint,3,opt,name=parent,proto3" json:"parent,omitempty"` // what the job went on from
-	Job           string                 `protobuf:"bytes,4,opt,name=job,proto3" json:"job,omitempty"`
-	Size          uint32                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`                                    // number of ranks
-	Run           uint64                 `protobuf:"varint,6,opt,name=run,proto3" json:"run,omitempty"`                                      // the run's first number
-	Seq           uint64                 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`                                      // which checkpoint call of that run, from 1
-	Pin           bool                   `protobuf:"varint,8,opt,name=pin,proto3" json:"pin,omitempty"`                                      // taken with KEDGE_PIN
-	TakenUnixMs   int64                  `protobuf:"varint,9,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"` // by the clock of its leader
-	Bundles       []*Bundle              `protobuf:"bytes,10,rep,name=bundles,proto3" json:"bundles,omitempty"`
-	Summary       *Summary               `protobuf:"bytes,210,opt,name=summary,proto3" json:"summary,omitempty"` // only in a catalog, and never stored
-	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,64,opt,name=epoch,proto3" json:"epoch,omitempty"`                               // absent up to release 0.6.0, where it is the ID divided by 10^9
-	EpochNonce    uint64                 `protobuf:"fixed64,60,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`  // of the claim that began its epoch; absent before release 0.4.0
-	LogEntry      uint64                 `protobuf:"varint,61,opt,name=log_entry,json=logEntry,proto3" json:"log_entry,omitempty"`         // the last that the store log was known to have at the commit; likewise
-	Ancestry      []*Epoch               `protobuf:"bytes,70,rep,name=ancestry,proto3" json:"ancestry,omitempty"`                          // the last few that the store log listed at the commit, oldest first; absent up to release 0.4.0
-	Foreign       bool                   `protobuf:"varint,71,opt,name=foreign,proto3" json:"foreign,omitempty"`                           // the log under which this manifest was written never had the commit
-	Joined        []*Member              `protobuf:"bytes,62,rep,name=joined,proto3" json:"joined,omitempty"`                              // only release 0.4.0 wrote this, in place of Notices.members
-	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                                  // what it and its ancestors passed over, unless the store log had that at the commit
-	PinnedCalls   []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"` // likewise, its own and its ancestors'
-	MissedPins    []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`    // likewise
-	Label         string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`                                // what the program calls it, if anything
-	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`                          // absent up to release 0.4.0, for which a reader takes them from a bundle's index
-	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                                // absent in a checkpoint of 0.1.0
-	ClockMs       int64                  `protobuf:"varint,33,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`            // since the job's first checkpoint; it never falls below the parent's
-	WorkMs        *int64                 `protobuf:"varint,150,opt,name=work_ms,json=workMs,proto3,oneof" json:"work_ms,omitempty"`        // the Timesheet's work at the call; absent up to release 0.4.0
-	Floats        []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                              // by name
-	BlowUps       []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`             // in it or its ancestors, and not dismissed at the commit; oldest first
-	Holds         []*Hold                `protobuf:"bytes,34,rep,name=holds,proto3" json:"holds,omitempty"`                                // its own and its ancestors', unless the store log had them at the commit; oldest first
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Step           int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Parent         uint64                 `protobuf:"varint,3,opt,name=parent,proto3" json:"parent,omitempty"` // what the job went on from
+	Job            string                 `protobuf:"bytes,4,opt,name=job,proto3" json:"job,omitempty"`
+	Size           uint32                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`                                                 // number of ranks
+	Run            uint64                 `protobuf:"varint,6,opt,name=run,proto3" json:"run,omitempty"`                                                   // the run's first number
+	Seq            uint64                 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`                                                   // which checkpoint call of that run, from 1
+	Pin            bool                   `protobuf:"varint,8,opt,name=pin,proto3" json:"pin,omitempty"`                                                   // taken with KEDGE_PIN
+	PinnedInOneRow bool                   `protobuf:"varint,820,opt,name=pinned_in_one_row,json=pinnedInOneRow,proto3" json:"pinned_in_one_row,omitempty"` // as it was committed, a row of the job had been given up, and so may have all copies of a bundle; absent up to release 0.7.0
+	TakenUnixMs    int64                  `protobuf:"varint,9,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"`              // by the clock of its leader
+	Bundles        []*Bundle              `protobuf:"bytes,10,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	Summary        *Summary               `protobuf:"bytes,210,opt,name=summary,proto3" json:"summary,omitempty"` // only in a catalog, and never stored
+	RunId          string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Epoch          uint64                 `protobuf:"varint,64,opt,name=epoch,proto3" json:"epoch,omitempty"`                               // absent up to release 0.6.0, where it is the ID divided by 10^9
+	EpochNonce     uint64                 `protobuf:"fixed64,60,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`  // of the claim that began its epoch; absent before release 0.4.0
+	LogEntry       uint64                 `protobuf:"varint,61,opt,name=log_entry,json=logEntry,proto3" json:"log_entry,omitempty"`         // the last that the store log was known to have at the commit; likewise
+	Ancestry       []*Epoch               `protobuf:"bytes,70,rep,name=ancestry,proto3" json:"ancestry,omitempty"`                          // the last few that the store log listed at the commit, oldest first; absent up to release 0.4.0
+	Foreign        bool                   `protobuf:"varint,71,opt,name=foreign,proto3" json:"foreign,omitempty"`                           // the log under which this manifest was written never had the commit
+	Joined         []*Member              `protobuf:"bytes,62,rep,name=joined,proto3" json:"joined,omitempty"`                              // only release 0.4.0 wrote this, in place of Notices.members
+	Gaps           []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                                  // what it and its ancestors passed over, unless the store log had that at the commit
+	PinnedCalls    []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"` // likewise, its own and its ancestors'
+	MissedPins     []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`    // likewise
+	Label          string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`                                // what the program calls it, if anything
+	Versions       *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`                          // absent up to release 0.4.0, for which a reader takes them from a bundle's index
+	Atlas          *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                                // absent in a checkpoint of 0.1.0
+	ClockMs        int64                  `protobuf:"varint,33,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`            // since the job's first checkpoint; it never falls below the parent's
+	WorkMs         *int64                 `protobuf:"varint,150,opt,name=work_ms,json=workMs,proto3,oneof" json:"work_ms,omitempty"`        // the Timesheet's work at the call; absent up to release 0.4.0
+	Floats         []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                              // by name
+	BlowUps        []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`             // in it or its ancestors, and not dismissed at the commit; oldest first
+	Holds          []*Hold                `protobuf:"bytes,34,rep,name=holds,proto3" json:"holds,omitempty"`                                // its own and its ancestors', unless the store log had them at the commit; oldest first
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -874,6 +875,13 @@ func (x *Record) GetSeq() uint64 {
 func (x *Record) GetPin() bool {
 	if x != nil {
 		return x.Pin
+	}
+	return false
+}
+
+func (x *Record) GetPinnedInOneRow() bool {
+	if x != nil {
+		return x.PinnedInOneRow
 	}
 	return false
 }
@@ -2703,7 +2711,7 @@ const file_record_proto_rawDesc = "" +
 	"\abundles\x18\x01 \x01(\rR\abundles\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12!\n" +
 	"\ffirst_bundle\x18\x03 \x01(\x06R\vfirstBundle\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\x9e\a\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xca\a\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -2712,7 +2720,8 @@ const file_record_proto_rawDesc = "" +
 	"\x04size\x18\x05 \x01(\rR\x04size\x12\x10\n" +
 	"\x03run\x18\x06 \x01(\x04R\x03run\x12\x10\n" +
 	"\x03seq\x18\a \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03pin\x18\b \x01(\bR\x03pin\x12\"\n" +
+	"\x03pin\x18\b \x01(\bR\x03pin\x12*\n" +
+	"\x11pinned_in_one_row\x18\xb4\x06 \x01(\bR\x0epinnedInOneRow\x12\"\n" +
 	"\rtaken_unix_ms\x18\t \x01(\x03R\vtakenUnixMs\x12'\n" +
 	"\abundles\x18\n" +
 	" \x03(\v2\r.kedge.BundleR\abundles\x12)\n" +

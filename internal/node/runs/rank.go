@@ -387,17 +387,17 @@ func (k *rank) Wait(ctx context.Context, seq uint64, durable bool) (snapshot.Inf
 			at.GiveUp("stalled", fmt.Sprintf("the agent on node %s was restarted before the checkpoint was saved", host.Name))
 		}
 	}
-	if durable {
-		// It stays set if the wait times out, since the rank may poll.
-		k.durableSeq = seq
-		host.Notify()
-	}
 	began := time.Now()
 	k.awaiting = began
 	defer func() { k.awaiting, k.awaited = time.Time{}, k.awaited+time.Since(began) }()
 	var o *pb.Outcome
 	err := host.Await(ctx, func() bool {
 		o = k.result(seq)
+		if durable = durable || o.GetAwaitsStore(); durable && k.durableSeq != seq {
+			// It stays set if the wait times out, since the rank may poll.
+			k.durableSeq = seq
+			host.Notify()
+		}
 		return r.refused != nil || o != nil && (o.Id == 0 || !durable || o.Durable || o.Gone)
 	})
 	if err != nil {

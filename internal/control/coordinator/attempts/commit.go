@@ -223,6 +223,7 @@ func (at *Attempts) commit(run *pb.Run, a *Attempt, t *timeline, ready func(*fle
 		record.Versions = cmp.Or(record.Versions, b.Versions)
 		record.Bundles = append(record.Bundles, &pb.Bundle{Id: b.Id, Root: b.Root, Ranks: b.Ranks, Bytes: b.Bytes, Floats: b.Floats, Holders: at.copies.RankHolders(p.Node, b)})
 	}
+	record.PinnedInOneRow = a.pin && inRowGivenUp(at, a)
 	// Bundles go round the store's directories by position, so this evens out their bytes.
 	slices.SortStableFunc(record.Bundles, func(a, b *pb.Bundle) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	if _, err := ranks.Owners(record.Bundles, run.Size); err != nil {

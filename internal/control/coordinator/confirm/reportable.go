@@ -45,7 +45,7 @@ func (r Reportable) State(lost bool) string {
 // Outcome returns the outcome of the call that made the checkpoint, to send to its ranks.
 func (r Reportable) Outcome(o *pb.Outcome) *pb.Outcome {
 	r.mustCover(o.Id)
-	return &pb.Outcome{Seq: o.Seq, Step: o.Step, Id: o.Id}
+	return &pb.Outcome{Seq: o.Seq, Step: o.Step, Id: o.Id, AwaitsStore: r.k.GetRecord().GetPinnedInOneRow()}
 }
 
 func (r Reportable) event(a announcement) *pb.Event {
