@@ -5,6 +5,7 @@ package epoch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,7 @@ type Watcher struct {
 	wasLed     bool
 	location   string
 	entry      *pb.Ledger
+	joined     *pb.Ledger // the last of an epoch that the agent was in
 	outline    *pb.Ledger // an entry without its roster, as it passes between agents
 	lease      *pb.Lease
 	patience   time.Duration // with a silent store
@@ -139,7 +141,9 @@ func (w *Watcher) look(ctx context.Context, now time.Time, firstHand bool, read 
 			if w.Claiming != nil {
 				w.Claiming()
 			}
-			return w.claim(ctx, now)
+			view, err := w.claim(ctx, now)
+			w.joined = cmp.Or(view.Entry, w.joined)
+			return view, err
 		}
 	}
 	switch {
@@ -150,6 +154,7 @@ func (w *Watcher) look(ctx context.Context, now time.Time, firstHand bool, read 
 		if w.role == heir && !alive && now.Sub(w.stillSince) > w.lasts()+w.Leeway {
 			err = ErrSilent
 		}
+		w.joined = w.entry
 		return View{Entry: w.entry, Addresses: w.lease.Addresses, Successor: w.role == heir}, err
 	case alive && !here:
 		return View{}, errcode.New(errcode.Denied, "%w as %s, and this agent sees it as %s: mount it at the same path on every node", ErrNotOurs, w.entry.Location, w.location)
@@ -200,7 +205,8 @@ func (w *Watcher) refresh(ctx context.Context) (moved bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if moved = w.entry == nil || top != w.entry.Number; moved || w.entry == w.outline { // a claim needs the roster
+	// After a time of not looking, the store may be a backup whose log has come to the same number.
+	if moved = w.entry == nil || top != w.entry.Number || w.stillSince.IsZero() && w.joined != nil; moved || w.entry == w.outline { // a claim needs the roster
 		entry, err := ledger.ReadEntry(ctx, w.Store, top)
 		if errors.Is(err, ledger.ErrDamaged) {
 			return false, fmt.Errorf("%w: run `kedge recover` to go on from the entry before", err)
@@ -244,6 +250,10 @@ func (w *Watcher) checkFollows(entry *pb.Ledger) error {
 	if len(w.Identity) > 0 && len(entry.Identity) > 0 && !bytes.Equal(w.Identity, entry.Identity) {
 		return errcode.New(errcode.Denied, "%w by another job: %s is now another job's store; put this job's back, or give its new place, and start the agents again",
 			ErrNotOurs, w.location)
+	}
+	// An agent that starts on a backup claims a later epoch too, by its clock.
+	if w.joined != nil && !catalog.Descends(entry, w.joined) {
+		return fmt.Errorf("the store log lacks entry %d of epoch %d, which this agent was in: if the store was moved, put it back; if it was replaced, restart the agents", w.joined.Number, w.joined.Epoch)
 	}
 	return nil
 }

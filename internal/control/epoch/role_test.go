@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
@@ -57,6 +58,26 @@ func TestAnyAgentTakesSilentKeepersAsDonors(t *testing.T) {
 			require.Equal(t, []string{"a"}, claimed.Handover.GetDonors())
 		}
 	}
+}
+
+func TestAnAgentFollowsNoClaimOnABackup(t *testing.T) {
+	dir, backup := t.TempDir(), t.TempDir()
+	yesterday, running, restarted := watcher(t, dir, "a"), watcher(t, dir, "b"), watcher(t, dir, "b")
+	require.NoError(t, ledger.EndLease(t.Context(), yesterday.Store, look(t, yesterday, 0).Entry))
+	require.NoError(t, os.CopyFS(backup, os.DirFS(dir)))
+	look(t, running, 0)
+	joined := look(t, running, time.Second).Claimed.Stored
+	look(t, running, time.Second) // the backup's claim will have the number of this entry
+
+	require.NoError(t, os.RemoveAll(dir))
+	require.NoError(t, os.CopyFS(dir, os.DirFS(backup)))
+	today := time.Since(start)
+	look(t, restarted, today)
+	require.Greater(t, look(t, restarted, today+time.Second).Claimed.Stored.Epoch, joined.Epoch)
+	running.LostLeader()
+	view, err := running.Look(t.Context(), start.Add(today))
+	require.ErrorContains(t, err, "which this agent was in")
+	require.Nil(t, view.Entry)
 }
 
 func TestASuccessorWaitsForNoAllocationThatHasEndedInOrder(t *testing.T) {

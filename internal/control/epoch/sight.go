@@ -29,7 +29,7 @@ func (w *Watcher) Hear(ctx context.Context, now time.Time, sight *pb.Sight) (Vie
 		if err := w.locate(ctx); err != nil {
 			return false, err
 		}
-		if moved = w.entry == nil || sight.Entry.Number != w.entry.Number; moved {
+		if moved = w.entry == nil || sight.Entry.Number != w.entry.Number || sight.Entry.Nonce != w.entry.Nonce; moved {
 			if err := w.checkFollows(sight.Entry); err != nil {
 				return false, err
 			}

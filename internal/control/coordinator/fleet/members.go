@@ -35,7 +35,7 @@ func (f *Fleet) Step() (moved bool) {
 	} else if !f.rollCalled && f.term.Since(f.term.Started()) > f.ReconnectTime() {
 		f.callRoll()
 	}
-	if !f.cat.Active && f.Blocker() == "" {
+	if !f.cat.Active && (len(f.live) > 0 || f.recover) && f.Blocker() == "" { // only a node's disk can show that the store is a backup
 		f.doubtRoster()
 		f.term.Log(&pb.Entry{Op: &pb.Entry_Activate{Activate: f.rosterStands()}})
 		f.term.Event(&pb.Event{Kind: "epoch", Node: f.term.Config().Hello.Name, Detail: fmt.Sprint("epoch ", f.cat.Epoch(), " started")})
@@ -78,11 +78,27 @@ func (f *Fleet) admit() {
 func (f *Fleet) Blocker() string {
 	roster := f.cat.Electorate
 	have, need := f.CountOf(roster, (*Node).Live), (len(roster)+1)/2
-	if f.cat.Active || f.recover || have >= need || f.cat.NewAllocation {
+	if f.cat.Active || f.recover {
 		return ""
+	} else if have >= need || f.cat.NewAllocation {
+		return unlistedBlocker(f)
 	}
 	return fmt.Sprintf("%d of the %d nodes last listed in the store have joined, and %d must; if the others are gone for good, run `kedge recover`",
 		have, len(roster), need)
+}
+
+// unlistedBlocker is Blocker for an earlier epoch that the store log lacks, as one from a backup does. The log has no roster of
+// that epoch, which may be running still, so --nodes stands for it.
+func unlistedBlocker(f *Fleet) string {
+	history, all := f.cat.History(), int(f.term.Settings().Nodes)
+	wasThere := func(n *Node) bool {
+		return slices.ContainsFunc(n.inherited, history.Foreign) || n.up.GetNotices() != nil && history.Believed(n.up.Notices) == nil
+	}
+	if need := (all + 1) / 2; len(f.live) < need && slices.ContainsFunc(f.live, wasThere) {
+		return fmt.Sprintf("the store is older than the nodes' disks, and only %d of %d nodes have joined, where %d must; if the store was replaced under running agents, "+
+			"restart them all, and if the others are gone for good, run `kedge recover`", len(f.live), all, need)
+	}
+	return ""
 }
 
 // Forget drops from the roster the nodes that are down, and gone for good.
