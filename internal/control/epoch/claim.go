@@ -112,7 +112,7 @@ func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number uin
 	if own := catalog.ListEpoch(claim); !how.now.IsZero() {
 		own.AfterUnixMs = how.now.UnixMilli()
 	}
-	return claim, nil
+	return claim, checkClock(ctx, st, entry, how.now, claim.Nonce)
 }
 
 func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {
