@@ -8,14 +8,13 @@ import (
 
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/control/rpc"
-	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
-// awaitHolder keeps new agents from claiming the store over a silent allocation that Slurm still runs, and that has work which
-// the store lacks. It returns once that answers or has ended, or else with a result. If that is one of keepers, it returns its
+// awaitHolder keeps new agents from claiming the store over a silent allocation that Slurm still runs. That may have work which
+// the store lacks, or be saving more. It returns once that answers or has ended, or else with a result. If that is one of keepers, it returns its
 // name at once, for agents that take over and so wait by themselves.
 func awaitHolder(ctx context.Context, r *runner) (keepers string, stopped *Result) {
 	if r.TakeOver || !r.inSlurm() {
@@ -29,7 +28,7 @@ func awaitHolder(ctx context.Context, r *runner) (keepers string, stopped *Resul
 			r.TakeOver = true
 			return entry.Allocation, nil
 		}
-		what := entry.Allocation + ", which does not answer, and has checkpoints that the store lacks"
+		what := entry.Allocation + ", which does not answer, and may have checkpoints that the store lacks"
 		if !told {
 			r.emit(Event{Kind: "wait", Text: "waiting for " + what})
 		}
@@ -46,18 +45,18 @@ func awaitHolder(ctx context.Context, r *runner) (keepers string, stopped *Resul
 func silentHolder(ctx context.Context, store string) *pb.Ledger {
 	entry, _ := lastEntry(ctx, store) // the start reads the store again, and waits for it
 	job := slurm.JobOf(entry.GetAllocation())
-	if job == "" || !ledger.HoldsUndrained(entry) {
+	if job == "" || job == os.Getenv("SLURM_JOB_ID") || leaseHasEnded(ctx, store) {
 		return nil
 	}
 	limited, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
 	defer cancel()
-	switch {
-	case job == os.Getenv("SLURM_JOB_ID"):
+	switch refusing := knockAtVoters(ctx, store) == operator.Refusing; {
+	case refusing && entry.Keeping == nil:
 	case !slurm.MayRun(limited, entry.Allocation):
 		if entry.Keeping != nil {
 			endLease(ctx, store, entry.Allocation)
 		}
-	case peek(ctx, store) == nil && knockAtVoters(ctx, store) != operator.Refusing:
+	case !refusing && peek(ctx, store) == nil:
 		return entry
 	}
 	return nil

@@ -6,6 +6,6 @@ Scripts: `test/privileged/slurm/slurm-job-ousts-keepers-of-pin.sh`, and `slurm-j
 
 **Cause.** The start knew of keepers only from the job's notice, which names them only if the newest checkpoint is undrained.
 
-**Fix.** It [goes by the store log](../who-holds-undrained-work.md), and claims nothing over any allocation with undrained work that Slurm still runs.
+**Fix.** It [goes by the store log](../who-holds-undrained-work.md), and claims nothing over any allocation that Slurm still runs.
 
 **Cost.** One more `squeue` at such a start. A job that starts beside a frozen one waits for up to `--node-wait`, and then stops.

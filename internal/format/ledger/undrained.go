@@ -16,8 +16,3 @@ func LacksPins(entry *pb.Ledger) bool {
 	}
 	return slices.ContainsFunc(entry.GetPins(), lacks) || slices.ContainsFunc(entry.GetPinnedCalls(), called)
 }
-
-// HoldsUndrained reports whether entry shows that its allocation has work which the store lacks.
-func HoldsUndrained(entry *pb.Ledger) bool {
-	return entry.GetKeeping() != nil || len(entry.GetUnfinished()) > 0 || LacksPins(entry)
-}
