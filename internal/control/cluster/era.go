@@ -25,6 +25,7 @@ type era struct {
 
 	waiting  bool // the member is a successor, and the epoch another allocation's
 	outvoted atomic.Bool
+	clock    epochClock
 
 	mu      sync.Mutex
 	seat    uint64
@@ -38,6 +39,7 @@ func newEra(ctx context.Context, m *member, view epoch.View) *era {
 	e := &era{member: m, number: view.Entry.Epoch, nonce: view.Entry.Nonce, waiting: view.Successor}
 	e.ctx, e.end = context.WithCancel(ctx)
 	if view.Claimed.State != nil {
+		e.clock.hear(time.Now().UnixMilli(), time.Now())
 		e.sit(1, &replica{cat: view.Claimed}, quorum.Found)
 	}
 	return e
@@ -50,7 +52,7 @@ func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.
 	ctx, vacate := context.WithCancel(e.ctx)
 	hello := e.member.Hello
 	self := &pb.Voter{Id: id, Name: hello.Name, Incarnation: hello.Incarnation, Address: hello.ControlAddress}
-	post := &post{ctx: ctx, member: e.member, epoch: e.number, from: self, queues: map[uint64]chan []byte{}}
+	post := &post{ctx: ctx, member: e.member, epoch: e.number, clock: &e.clock, from: self, queues: map[uint64]chan []byte{}}
 	lead := func(ctx context.Context, term *quorum.Term) {
 		l := newLeader(ctx, e, term, state.cat.Clone(), state.sheetHeard, state.commitHeard)
 		e.mu.Lock()

@@ -60,9 +60,13 @@ type leader struct {
 }
 
 func newLeader(ctx context.Context, e *era, term *quorum.Term, cat catalog.Catalog, sheetHeard, commitHeard time.Time) *leader {
+	config := coordinator.Config{
+		Hello: e.member.Hello, Term: term.Number, Heir: term.Yielded, Nonce: rand.Uint64()>>1 + 1,
+		SheetHeard: sheetHeard, CommitHeard: commitHeard, Skew: e.clock.skew(time.Now()),
+	}
 	l := &leader{
 		ctx: ctx, era: e, term: term, wake: make(chan struct{}, 1), answered: make(chan struct{}, 1),
-		coordinator: coordinator.New(coordinator.Config{Hello: e.member.Hello, Term: term.Number, Heir: term.Yielded, SheetHeard: sheetHeard, CommitHeard: commitHeard, Nonce: rand.Uint64()>>1 + 1}, cat, time.Now()),
+		coordinator: coordinator.New(config, cat, time.Now()),
 		sessions:    map[uint64]*attendant{}, names: map[string]*attendant{}, disks: map[uint64]*attendant{}, watchers: map[*watcher]bool{}, requests: map[uint64]chan *pb.Answer{},
 	}
 	if cat.Active {

@@ -20,6 +20,7 @@ type post struct {
 	ctx    context.Context
 	member *member
 	epoch  uint64
+	clock  *epochClock
 	from   *pb.Voter
 
 	mu     sync.Mutex
@@ -69,7 +70,7 @@ func (p *post) deliver(to *pb.Voter, queue chan []byte) {
 		case <-ctx.Done():
 			return
 		case message := <-queue:
-			packet := &pb.RaftPacket{Epoch: p.epoch, From: p.from, To: to, Messages: [][]byte{message}}
+			packet := &pb.RaftPacket{Epoch: p.epoch, From: p.from, To: to, Messages: [][]byte{message}, UnixMs: p.clock.read(time.Now())}
 			for len(queue) > 0 && len(packet.Messages) < postQueue {
 				packet.Messages = append(packet.Messages, <-queue)
 			}

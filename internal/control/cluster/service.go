@@ -47,6 +47,7 @@ func (s *service) serve(kind rpc.Kind, link *rpc.Link) {
 func (s *service) raft(link *rpc.Link) {
 	for packet := new(pb.RaftPacket); link.Receive(packet) == nil; packet = new(pb.RaftPacket) {
 		if e, _ := s.member.state(); e != nil && e.number == packet.Epoch {
+			e.clock.hear(packet.UnixMs, time.Now())
 			if group := e.seatFor(packet.To); group != nil {
 				for _, message := range packet.Messages {
 					group.Receive(packet.From, message)

@@ -40,3 +40,16 @@ func TestTheJobsClockIgnoresThoseOfAnEpochsLeaders(t *testing.T) {
 		require.EqualValues(t, 10*i, s.c.cat.Find(s.c.cat.LastId).Record.ClockMs/60_000)
 	}
 }
+
+func TestANewLeaderTimesADrainByTheEpochsClock(t *testing.T) {
+	for _, skew := range []time.Duration{5 * time.Hour, -5 * time.Hour} {
+		s := newStory(t)
+		s.claim("first", "a", "b")
+		s.saveOne(s.launch("run1"))
+		s.pass(time.Minute)
+		s.now, s.config.Skew = s.now.Add(skew), skew
+		s.lead(s.c.cat)
+		s.finishTasks(succeed)
+		require.InDelta(t, 70_000, s.events("durable")[0].TookMs, 15_000)
+	}
+}

@@ -101,7 +101,8 @@ type Coordinator struct {
 // New returns a coordinator that owns cat.
 func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c := &Coordinator{cat: cat}
-	c.term = term.New(config, cat, now)
+	config.SheetHeard, config.CommitHeard = config.OnEpochClock(config.SheetHeard), config.OnEpochClock(config.CommitHeard)
+	c.term = term.New(config, cat, config.OnEpochClock(now))
 	c.fleet = fleet.New(c.term)
 	c.roles = roles.New(c.term, c.fleet)
 	c.copies = copies.New(c.term, c.fleet, c.roles)
@@ -130,7 +131,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 // Step acts on everything that has happened since the last Step. It should also be called
 // after each Beat, and ten times a second or more while an Output says Soon.
 func (c *Coordinator) Step(now time.Time) Output {
-	c.term.Advance(now)
+	c.term.Advance(c.onEpochClock(now))
 	c.fleet.NoteNetwork(c.Leeway, c.Overdue)
 	if c.fleet.Step() {
 		c.roles.NoteFleetMoved()
@@ -168,6 +169,8 @@ func (c *Coordinator) Step(now time.Time) Output {
 	c.fenced, c.beaten = false, false
 	return out
 }
+
+func (c *Coordinator) onEpochClock(t time.Time) time.Time { return c.term.Config().OnEpochClock(t) }
 
 // serve is the part of a step that needs an active epoch.
 func (c *Coordinator) serve() {

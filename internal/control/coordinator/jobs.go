@@ -10,7 +10,7 @@ import (
 
 // Finish takes in the result of a job.
 func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
-	c.term.Advance(now)
+	c.term.Advance(c.onEpochClock(now))
 	if errors.Is(err, ledger.ErrFenced) {
 		c.fenced = true
 	}

@@ -15,6 +15,7 @@ func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
 	}
 	n, restarted := c.fleet.Greet(first.Hello)
 	c.Part(n.Session(), restarted, now)
+	now = c.onEpochClock(now)
 	if restarted {
 		c.copies.NoteRestarted(n)
 	}
@@ -28,7 +29,7 @@ func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
 // Report takes in a session's next report. None may be left out.
 func (c *Coordinator) Report(session uint64, up *pb.Up, now time.Time) {
 	if n := c.fleet.InSession(session); n != nil {
-		c.takeReport(n, up, now)
+		c.takeReport(n, up, c.onEpochClock(now))
 	}
 }
 
@@ -52,7 +53,7 @@ func (c *Coordinator) takeReport(n *fleet.Node, up *pb.Up, now time.Time) {
 // Falter takes in that a node's host gave no answer at that time, or that its living agent hung up. Its session may yet go on.
 func (c *Coordinator) Falter(name string, at time.Time) {
 	if n := c.fleet.Named(name); n != nil {
-		c.triage.NoteFalter(n, at)
+		c.triage.NoteFalter(n, c.onEpochClock(at))
 	}
 }
 
@@ -67,7 +68,7 @@ func (c *Coordinator) Part(session uint64, ended bool, now time.Time) {
 	if n := c.fleet.InSession(session); n != nil {
 		c.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
 		c.copies.Caches.Take(n, nil)
-		c.fleet.Disconnect(n, now)
+		c.fleet.Disconnect(n, c.onEpochClock(now))
 		c.triage.NoteParting(n, ended)
 		c.tasks.Orphan(n)
 		c.recaller.NoteSession()

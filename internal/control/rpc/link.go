@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 // Kind is what a Link is for. The TLS handshake names it.
@@ -111,7 +112,13 @@ func newLink(ctx context.Context, raw net.Conn, config *tls.Config, side func(ne
 
 // Frame returns a message as a link sends it, in buffer if that has room.
 func Frame(buffer []byte, m proto.Message) ([]byte, error) {
-	frame, err := proto.MarshalOptions{}.MarshalAppend(slices.Grow(buffer, headerSize)[:headerSize], m)
+	header := slices.Grow(buffer, headerSize)[:headerSize]
+	frame, err := proto.MarshalOptions{}.MarshalAppend(header, m)
+	if err != nil { // some text is not UTF-8, which is too rare to look for beforehand
+		m = proto.Clone(m)
+		pb.MendText(m)
+		frame, err = proto.MarshalOptions{}.MarshalAppend(header, m)
+	}
 	if err == nil {
 		binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerSize))
 		clear(frame[lengthSize:headerSize])

@@ -735,6 +735,7 @@ type RaftPacket struct {
 	From          *Voter                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To            *Voter                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Messages      [][]byte               `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,800,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"` // the epoch's time, as the sender knows it; 0 if it does not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +796,13 @@ func (x *RaftPacket) GetMessages() [][]byte {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *RaftPacket) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 // News goes to a command that waits for the leader: at each heartbeat, and with what it waits for.
@@ -1104,13 +1112,14 @@ const file_session_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"~\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\x98\x01\n" +
 	"\n" +
 	"RaftPacket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x04from\x18\x02 \x01(\v2\f.kedge.VoterR\x04from\x12\x1c\n" +
 	"\x02to\x18\x03 \x01(\v2\f.kedge.VoterR\x02to\x12\x1a\n" +
-	"\bmessages\x18\x04 \x03(\fR\bmessages\"j\n" +
+	"\bmessages\x18\x04 \x03(\fR\bmessages\x12\x18\n" +
+	"\aunix_ms\x18\xa0\x06 \x01(\x03R\x06unixMs\"j\n" +
 	"\x04News\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\bR\achanged\x12!\n" +
 	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12%\n" +

@@ -20,6 +20,14 @@ func (r *Record) FirstBundleID() uint64 {
 	return r.GetSummary().GetFirstBundle()
 }
 
+// LargestBundleBytes returns the size of the largest, which is the first. Of a summary only the mean is known, and of an unread record nothing.
+func (r *Record) LargestBundleBytes() int64 {
+	if bundles := r.GetBundles(); len(bundles) > 0 {
+		return bundles[0].Bytes
+	}
+	return r.GetSummary().GetBytes() / int64(max(1, r.BundleCount()))
+}
+
 // SummaryOf returns what stands for a whole record's bundles.
 func SummaryOf(whole *Record) *Summary {
 	s, digest := &Summary{Bundles: uint32(len(whole.Bundles)), FirstBundle: whole.FirstBundleID()}, sha256.New()

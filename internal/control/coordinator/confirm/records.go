@@ -74,7 +74,7 @@ func (w *Confirmer) Recorded(k *pb.Checkpoint) bool {
 // Vouched reports whether each node that has k's first bundle has its record too, so that no set of nodes has all of k without
 // that. A disk that is in trouble is not waited for, and has no copy that a later allocation could count on.
 func (w *Confirmer) Vouched(k *pb.Checkpoint) bool {
-	return !slices.ContainsFunc(w.copies.OwnHolders(k.Record.Bundles[0]), func(h copies.Held) bool {
+	return !slices.ContainsFunc(w.copies.OwnHolders(&pb.Bundle{Id: k.Record.FirstBundleID()}), func(h copies.Held) bool {
 		return !h.Lent && !h.Node.DiskTrouble() && !h.Node.KeepsRecord(k)
 	})
 }

@@ -206,7 +206,7 @@ func (c *Copies) ForgetMoves() { clear(c.movedBundles) }
 // Vouches reports whether n keeps k's record because it holds k's first bundle. An allocation
 // that has all of a checkpoint's data so has its record too, whichever nodes it lacks.
 func (c *Copies) Vouches(n *fleet.Node, k *pb.Checkpoint) bool {
-	return len(k.Record.Bundles) > 0 && slices.ContainsFunc(c.copies[k.Record.Bundles[0].Id], func(h Held) bool { return h.Node == n })
+	return len(k.Record.Bundles) > 0 && slices.ContainsFunc(c.copies[k.Record.FirstBundleID()], func(h Held) bool { return h.Node == n })
 }
 
 // Vouchers returns the nodes that vouch for any checkpoint.
@@ -214,7 +214,7 @@ func (c *Copies) Vouchers() map[*fleet.Node]bool {
 	nodes := map[*fleet.Node]bool{}
 	for _, k := range c.cat.Checkpoints {
 		if len(k.Record.Bundles) > 0 {
-			for _, h := range c.copies[k.Record.Bundles[0].Id] {
+			for _, h := range c.copies[k.Record.FirstBundleID()] {
 				nodes[h.Node] = true
 			}
 		}

@@ -29,7 +29,7 @@ func (ke *Keepers) Price() *pb.ShrinkPrice {
 	e := placement.Ending{Nodes: len(ke.fleet.Live()), Copies: ke.fleet.CopiesWanted(), Rate: guessedRate, Drain: ke.drainLeft()}
 	var largest int64
 	for _, k := range ke.needed() {
-		e.Bytes, largest = e.Bytes+ke.copies.HealthOf(k).Bytes(), max(largest, k.Record.Bundles[0].Bytes)
+		e.Bytes, largest = e.Bytes+ke.copies.HealthOf(k).Bytes(), max(largest, k.Record.LargestBundleBytes())
 	}
 	if took := ke.term.SaveTime(); took > 0 && largest > 0 {
 		e.Rate = bundlesPerSave * float64(largest) / took.Seconds()

@@ -38,7 +38,7 @@ func (se *Sender) shareOrders() *sharedOrders {
 	orders.Cached = se.collector.CachedCall()
 	orders.StoreFails = se.term.StoreError() != ""
 	if newest := se.runs.NewestSaved(); len(newest.GetBundles()) > 0 {
-		orders.LargestBundle = newest.Bundles[0].Bytes
+		orders.LargestBundle = newest.LargestBundleBytes()
 	}
 	orders.Job, orders.Size, orders.Undescribed = saved.Job, saved.Size, saved.Undescribed
 	if se.fleet.Domains() > 1 || se.roles.OneDomain() {

@@ -29,7 +29,7 @@ func (re *Repairer) vacancies(k *pb.Checkpoint) diskless.Vacancies[*fleet.Node] 
 		for _, h := range n.Up().GetReport().GetHoldings() {
 			held += h.PackedBytes
 		}
-		all = append(all, diskless.Vacancy[*fleet.Node]{Node: n, Bytes: diskless.Vacant(room, held, k.Record.Bundles[0].Bytes)}) // the first is the largest
+		all = append(all, diskless.Vacancy[*fleet.Node]{Node: n, Bytes: diskless.Vacant(room, held, k.Record.LargestBundleBytes())})
 	}
 	return diskless.Sorted(all)
 }

@@ -28,6 +28,16 @@ type Config struct {
 	SheetHeard time.Time
 	// CommitHeard is the same for the catalog's last commit.
 	CommitHeard time.Time
+	// Skew is how far this host's clock is ahead of the epoch's, by which all of its leaders date the catalog.
+	Skew time.Duration
+}
+
+// OnEpochClock converts a time of this host. The coordinator does so with each that it is given, and knows no other.
+func (c Config) OnEpochClock(t time.Time) time.Time {
+	if t.IsZero() {
+		return t
+	}
+	return t.Add(-c.Skew)
 }
 
 // Term is the catalog, the clock, and what the step in hand has decided so far.
@@ -88,8 +98,9 @@ func (tm *Term) Flush() (entries []*pb.Entry, jobs []storejob.Job, again bool) {
 	return entries, jobs, tm.again
 }
 
-// Log applies an entry and hands it to the driver to commit.
+// Log applies an entry and hands it to the driver to commit. All text enters the catalog here, so the catalog can always be encoded.
 func (tm *Term) Log(entry *pb.Entry) {
+	pb.MendText(entry)
 	for _, see := range tm.watchers {
 		see(entry)
 	}
