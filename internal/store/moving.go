@@ -44,5 +44,6 @@ func (m *moving) Err() error {
 func noteMoved(ctx context.Context) {
 	if m, ok := ctx.Value(movingKey{}).(*moving); ok && m.Err() == nil {
 		m.timer.Reset(m.limit)
+		noteMoved(m.Context) // it may lie within another
 	}
 }

@@ -24,9 +24,11 @@ func setVersions(k *pb.Checkpoint, versions *pb.Versions) {
 	}
 }
 
-// unnamed reports whether k may have names, but is of an earlier release, and none of its bundles has been read yet.
+// unnamed reports whether k may have names, but its manifest is unread, or it is of an earlier release and none of its bundles has been read yet.
 // It may then need any checkpoint that has several, and be needed by any.
-func unnamed(k *pb.Checkpoint) bool { return k.Record.Versions == nil && k.Record.Label != "" }
+func unnamed(k *pb.Checkpoint) bool {
+	return k.Record.Versions == nil && (k.Record.Label != "" || Unread(k))
+}
 
 func namesOf(k *pb.Checkpoint) []*pb.Version { return k.Record.Versions.GetNames() }
 
@@ -157,13 +159,19 @@ func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 	i, _ := r.position(k.Record.Id)
 	for _, earlier := range slices.Backward(r.Checkpoints[:i]) {
 		// A rollback may yet go to what the job has left, or may have done so.
-		if !alive(earlier) && (!Secure(earlier) || !k.PassedOver && r.Abandoned()(earlier)) {
+		if !alive(earlier) && (!earlier.Durable() || !k.PassedOver && r.Abandoned()(earlier)) {
 			continue
 		}
 		if unnamed(k) && mayHaveSeveralNames(earlier) || unnamed(earlier) && len(groups) > 0 {
 			unknown = append(unknown, earlier)
 		}
 		then := earlier.Record.Versions
+		if !alive(earlier) && !Secure(earlier) { // its files may be back tomorrow, so it stays beside the one that stands in for it
+			if slices.ContainsFunc(groups, func(group []string) bool { _, shared := sharedBy(group, then); return shared }) {
+				unknown = append(unknown, earlier)
+			}
+			continue
+		}
 		for i, found := range best {
 			if hasMoreAt(then, found.Record.Versions, found.version) {
 				best[i].Checkpoint = earlier

@@ -52,14 +52,16 @@ func Manifests(ctx context.Context, st store.Store, dir string) (ids []uint64, e
 
 // ManifestsBeside is Manifests, except that an old directory which no restore needs must not hold up the job. If that alone cannot be listed, it is unread.
 func ManifestsBeside(ctx context.Context, st store.Store, log *pb.Ledger, dir string) (ids []uint64, unread bool, err error) {
-	read := func() (err error) {
+	read := func(ctx context.Context) (err error) {
 		ids, err = Manifests(ctx, st, dir)
 		return err
 	}
 	drain, _ := parseDrain(dir)
 	needed := func(d *pb.DurableEntry) bool { return d.Dir == dir && d.Id >= log.Floor }
-	if err = read(); err != nil && drain.ID < log.Floor && !slices.ContainsFunc(log.Durable, needed) {
-		unread, err = FailsAlone(ctx, st, read)
+	if drain.ID < log.Floor && !slices.ContainsFunc(log.Durable, needed) {
+		unread, err = readOld(ctx, st, read)
+	} else {
+		err = read(ctx)
 	}
 	return ids, unread, err
 }

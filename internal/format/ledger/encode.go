@@ -42,9 +42,10 @@ func Encode(m proto.Message) []byte {
 	if record, ok := m.(*pb.Record); ok {
 		mustBeWhole(record)
 	}
+	pb.MendText(m)
 	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(binary.LittleEndian.AppendUint32([]byte(magic), version), m)
 	if err != nil {
-		panic(err) // only invalid UTF-8, which could not have reached us in a message
+		panic(err) // only invalid UTF-8 fails, and there is none
 	}
 	sum := sha256.Sum256(data)
 	return append(data, sum[:]...)
@@ -72,12 +73,11 @@ func Decode(data []byte, m proto.Message) error {
 	return nil
 }
 
-// readTwins decodes key into m, or its twin if key cannot be read or is not what belongs there. Both are
+// readTwins decodes key into m, or its twin if key cannot be read, hangs, or is not what belongs there. Both are
 // small next to the data that depends on them. It calls them missing or damaged only if it knows that of both.
 func readTwins(ctx context.Context, st store.Store, key string, m proto.Message, belongs func() bool) error {
 	var unknown, damaged error
-	for _, k := range []string{key, key + twinSuffix} {
-		data, err := st.Get(ctx, k)
+	for data, err := range getTwins(ctx, st, key) {
 		if err == nil {
 			err = Decode(data, m)
 		}
