@@ -80,8 +80,8 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 		change.Entries = append(change.Entries, Mark())
 	case command.Verb == pb.Command_UNPIN && (err == nil || c.Pinned(command.Id) || slices.Contains(c.Next.Unpinned, command.Id)):
 		event := &pb.Event{Kind: "unpin", Id: command.Id}
-		// Only a leader knows what is in reach, and only one who unpins what is not can mean to do without it.
-		if reach.Leads && k != nil && !k.InStore() && !reach.Whole(k) {
+		// Only a leader knows what the nodes have, and only one who unpins what is not can mean to do without it.
+		if k != nil && (reach.Leads || k.InStore()) && !reach.Whole(k) {
 			event.Detail = "it is out of reach, and is given up"
 			change.Entries = append(change.Entries, Upkeep(&pb.Upkeep{Op: &pb.Upkeep_GiveUp{GiveUp: command.Id}}))
 		}

@@ -69,10 +69,13 @@ func (c editor) pin(id uint64) {
 	c.NextChanged = true
 }
 
-// giveUp forgets the oldest of too many, for which the operator is then asked again.
+// giveUp forgets the oldest of too many, for which the operator is then asked again, unless the store log still lists it.
 func (c editor) giveUp(id uint64) {
 	if !slices.Contains(c.Next.GivenUp, id) {
-		c.Next.GivenUp, c.NextChanged = last(append(c.Next.GivenUp, id), keptUnpinned), true
+		all := append(c.Next.GivenUp, id)
+		recent := last(slices.Clone(all), keptUnpinned)
+		c.Next.GivenUp = slices.DeleteFunc(all, func(id uint64) bool { return !slices.Contains(recent, id) && !c.cat().Find(id).InStore() })
+		c.NextChanged = true
 	}
 }
 

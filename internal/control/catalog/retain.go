@@ -28,6 +28,7 @@ type Retention struct {
 	limits     Limits
 	reasons    []reasons  // of those that stay
 	firsts     [][]uint64 // for each term
+	lost       []uint64   // that the rule names by their steps
 	passedOver []uint64
 }
 
@@ -35,7 +36,7 @@ type Retention struct {
 type reasons struct {
 	id                                                                                 uint64
 	lastSaved, lastDurable, pinned, owed, draining, restoring, calm, endsRound, spared bool
-	verifying                                                                          bool
+	verifying, missed                                                                  bool
 }
 
 // Why returns each reason for which a checkpoint stays.
@@ -60,7 +61,7 @@ func (r Retention) Why(id uint64) (all []string) {
 	because(why.pinned, "pinned")
 	because(why.calm, "before a mask of NaNs rose")
 	because(why.endsRound, "last version of all names")
-	because(why.owed, "owed to the store")
+	because(why.owed || why.missed, "owed to the store")
 	because(why.draining, "draining")
 	because(why.restoring, "restoring")
 	because(why.verifying, "being verified")
@@ -94,6 +95,19 @@ func (r Retention) Names(id uint64) bool {
 	return slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })
 }
 
+// NamesByStep reports whether a term in steps does. No other checkpoint is a substitute for such a one.
+func (r Retention) NamesByStep(id uint64) bool {
+	for i, ids := range r.firsts {
+		if r.limits.Durable.Terms[i].Steps != 0 && slices.Contains(ids, id) {
+			return true
+		}
+	}
+	return false
+}
+
+// Misses reports whether a checkpoint that the rule names by its step is lost, and has not been given up.
+func (r Retention) Misses(id uint64) bool { return slices.Contains(r.lost, id) }
+
 // LoggedRule returns what a later epoch could find to be the rule. A shorter one frees nothing until the store log has it.
 func (c Policy) LoggedRule() retention.Rule {
 	return retention.Stored(c.Stored.KeepRule).Union(retention.Stored(c.Pending.GetKeepRule()))
@@ -116,6 +130,7 @@ func (c Policy) Retained(limits Limits, whole Whole) Retention {
 	r := Retention{Local: map[uint64]bool{}, limits: limits, reasons: make([]reasons, 0, len(c.Checkpoints))}
 	counts := func(k *pb.Checkpoint) bool { return alive(k) && whole(k) && !k.SingleCopy() }
 	r.firsts = c.namedBy(limits.Durable, whole)
+	r.lost = c.lostBy(limits.Durable, whole)
 	owed, saved, durable := c.owedBy(limits.Durable, whole), 0, 0
 	calm, roundEnds := c.calm(), c.roundEnds(limits.Durable, whole)
 	var carried, spared []uint64
@@ -135,8 +150,9 @@ func (c Policy) Retained(limits Limits, whole Whole) Retention {
 			pinned:      c.cat().Pinned(id) || slices.Contains(limits.Pins, id),
 			draining:    id == c.Drain.Id && (held || k.InStore()) || c.cat().Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id), verifying: slices.Contains(limits.Verifying, id),
+			missed: !k.InStore() && slices.Contains(r.lost, id),
 		}
-		if (why.lastSaved || why.lastDurable) && alive(k) && len(namesOf(k)) > 1 {
+		if (why.lastSaved || why.lastDurable) && (alive(k) && len(namesOf(k)) > 1 || k.Lost() && k.InStore() && !k.PassedOver) {
 			for _, end := range rounds.before(k) {
 				if end.InStore() {
 					roundEnds = append(roundEnds, end.Record.Id)
@@ -150,7 +166,7 @@ func (c Policy) Retained(limits Limits, whole Whole) Retention {
 			stays, r.Waiting = true, r.Waiting+1
 		}
 		// What is missing today may be back tomorrow, and then needs the rest of its copies.
-		wanted := !k.Lost() || k.InStore() && held || why.pinned || saved == 0 && !k.PassedOver
+		wanted := !k.Lost() || k.InStore() && held || why.pinned || why.missed || saved == 0 && !k.PassedOver
 		if stays {
 			r.reasons, r.Local[id] = append(r.reasons, why), wanted && ((why.lastSaved && !k.PassedOver || why.draining) && held || why.restoring || !Secure(k))
 		} else {

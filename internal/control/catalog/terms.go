@@ -41,7 +41,7 @@ type point struct {
 }
 
 // firsts is Catalog.firsts for one line. One that does not count stays beside the one that
-// replaces it, so a rollback deletes nothing until the job has gone on.
+// replaces it. An abandoned one stays until the job has gone on as far as its period.
 func (l line) firsts(term retention.Term, mostAbandoned int, counts, abandoned func(*pb.Checkpoint) bool) (ids []uint64) {
 	var all line
 	var counted, passed point // the last of each so far
@@ -62,6 +62,11 @@ func (l line) firsts(term retention.Term, mostAbandoned int, counts, abandoned f
 			passed = k
 		}
 	}
+	newest := counted
+	overtaken := func(k point) bool {
+		return newest.Checkpoint != nil && newest.Record.Id > k.Record.Id && !IsRollback(newest.Checkpoint) && !Unread(k.Checkpoint) &&
+			term.Period(newest.Record.ClockMs, newest.step) >= term.Period(k.Record.ClockMs, k.step)
+	}
 	periods, left, earlier := 0, 0, false
 	for _, k := range slices.Backward(all) {
 		// The oldest period may have an earlier one that does not count yet, as between its manifest and its log entry.
@@ -71,7 +76,9 @@ func (l line) firsts(term retention.Term, mostAbandoned int, counts, abandoned f
 			continue
 		}
 		if abandoned(k.Checkpoint) {
-			if left++; left > mostAbandoned {
+			if overtaken(k) {
+				continue
+			} else if left++; left > mostAbandoned {
 				continue
 			}
 		}
@@ -97,6 +104,31 @@ func (c Policy) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
 		}
 		for _, id := range c.firsts(term, func(k *pb.Checkpoint) bool { return k.Saved() && !k.Lost() && !k.SingleCopy() && !abandoned(k) }, whole, abandoned) {
 			if !c.cat().Find(id).InStore() {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// lostBy returns the lost checkpoints that the rule names by their steps, but for those that the operator has given up, or the job has made again.
+func (c Policy) lostBy(rule retention.Rule, whole Whole) (ids []uint64) {
+	lost := func(k *pb.Checkpoint) bool { return k.Lost() || k.Durable() && !whole(k) }
+	if !slices.ContainsFunc(c.Checkpoints, lost) {
+		return nil
+	}
+	abandoned := c.cat().Abandoned()
+	among := func(k *pb.Checkpoint) bool { return k.Saved() && !k.SingleCopy() && !abandoned(k) }
+	for _, term := range rule.Terms {
+		if term.Steps == 0 {
+			continue
+		}
+		for _, id := range c.firsts(term, among, func(k *pb.Checkpoint) bool { return !k.Lost() && whole(k) }, abandoned) {
+			k := c.cat().Find(id)
+			replaces := func(other *pb.Checkpoint) bool {
+				return among(other) && !lost(other) && other.Record.Step == k.Record.Step
+			}
+			if lost(k) && !slices.Contains(c.Next.GivenUp, id) && (Unread(k) || !slices.ContainsFunc(c.Checkpoints, replaces)) {
 				ids = append(ids, id)
 			}
 		}

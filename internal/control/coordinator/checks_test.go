@@ -61,9 +61,9 @@ func TestARestoreInterruptsAReadBack(t *testing.T) {
 func TestAReadBackIsHeadwayAndItsRetryIsNot(t *testing.T) {
 	r := readingBack(t)
 	moves := func() bool {
-		before := r.s.c.tasks.UpkeepBytes()
+		before := r.s.c.tasks.Upkeep().Bytes()
 		r.s.pass(10 * time.Second)
-		return r.s.c.tasks.UpkeepBytes() > before
+		return r.s.c.tasks.Upkeep().Bytes() > before
 	}
 	r.s.pass(time.Minute)
 	require.True(t, moves())

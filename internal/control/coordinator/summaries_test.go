@@ -193,3 +193,18 @@ func TestAThousandDurableCheckpointsOfTheLargestJobTakeLittleMemory(t *testing.T
 	t.Logf("%.0f MB", projected/1e6)
 	require.Less(t, projected, 40e6)
 }
+
+func TestAStatusDuringTheLastDrainBearsASummaryWithAFlaw(t *testing.T) {
+	s, first := summarized(t)
+	run := s.ups[0].Report.Runs[0]
+	run.Connected = 1
+	s.saveOne(run)
+	run.Connected = 0
+	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	s.pass(5 * time.Second)
+	s.holds = is[*storejob.Expand]
+	s.c.copies.NoteFlaws(s.c.cat.Find(first.Record.Id), nil, true, "purged")
+	s.pass(2 * time.Second)
+	require.True(t, s.c.cat.Find(first.Record.Id).Summarized())
+	require.NotNil(t, s.ask(&pb.Command{Verb: pb.Command_STATUS}).Status.ShrinkPrice)
+}

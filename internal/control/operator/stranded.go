@@ -8,17 +8,21 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// Stranded returns an error if a drain up to checkpoint last has had to leave out some that the store's rule names.
+// Stranded returns an error if a drain up to checkpoint last has had to leave out some that the store's rule names, or the store has lost them.
 func Stranded(status *pb.Status, last uint64) error {
 	var names []string
+	code := errcode.Unreachable
 	for _, c := range status.GetCheckpoints() {
 		if c.Owed && c.Id < last && (c.BundlesUnreachable > 0 || c.State == pb.StateLost) {
 			names = append(names, fmt.Sprintf("%d (step %d)", c.Id, c.Step))
+			if c.State == pb.StateLost && c.StoredBytes > 0 {
+				code = errcode.Lost
+			}
 		}
 	}
 	if names == nil {
 		return nil
 	}
-	return errcode.New(errcode.Unreachable, "the store lacks these checkpoints of its rule, since no whole copy was in reach: %s; "+
-		"try again with agents on the nodes that saved them, or give each up with `kedge unpin ID` while agents are running", strings.Join(names, ", "))
+	return errcode.New(code, "the store lacks these checkpoints of its rule, since no whole copy was in reach: %s; "+
+		"try again with agents on the nodes that saved them, or put their files back and run `kedge verify`, or give each up with `kedge unpin ID` while agents are running", strings.Join(names, ", "))
 }

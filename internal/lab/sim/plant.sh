@@ -83,7 +83,7 @@ plant fork-never-decided control/catalog/fork.go 's/return latest >= c.partedAt/
 plant backup-believes-nodes control/catalog/foreign.go 's/return record.Foreign || unlisted(c.Next, record) ||/return/'
 plant backup-repeats-ids control/epoch/claim.go 's/, epochAt(how.now))/)/'
 plant epoch-outlives-its-ids control/catalog/ids.go 's/if c.left() > 0 {/if true {/' TestAnEpochEndsWhenItsIDsDo
-plant unpin-gives-up-the-rule control/catalog/commands.go 's/ && !k.InStore() && !reach.Whole(k) {/ {/' TestOnlyAnUnpinOfWhatIsOutOfReachGivesItUp
+plant unpin-gives-up-the-rule control/catalog/commands.go 's/ && !reach.Whole(k) {/ {/' TestOnlyAnUnpinOfWhatIsOutOfReachGivesItUp
 plant summary-loses-its-copies control/coordinator/copies/summarized.go 's/return s.listed\[call{h.Run, h.Seq}\] > 0/return false/' TestACopyOfASummarizedCheckpointStaysUntilTheStoreIsLookedAt
 plant summary-never-expanded control/coordinator/summaries/summaries.go 's/case k.Summarized() && needed:/case false:/' TestASummaryIsListedAndRolledBackToAsItsRecordWas
 plant summary-takes-any-manifest format/pb/summary.go 's/return s == nil || /return true || /' TestASummaryTakesNoOtherManifestForItsOwn
@@ -122,7 +122,19 @@ plant thinned-stays-in-doubt control/coordinator/collect/unknown.go 's/else if h
 plant restore-gets-no-second-copies control/coordinator/collect/gate.go 's/return g.restoreTakes(other) || /return true || /' TestInAnOutageARestoreGetsTheRoomOfSecondCopiesButOfNoLastOne
 plant last-call-taken-for-unmade control/coordinator/collect/unknown.go 's/h.Seq > made/h.Seq >= made/' TestOnlyACallThatSomeNodeNeverMadeIsNotInDoubt
 
-plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.kept.Pins(id))/& || g.co.shed[id] \&\& !g.soon(d)/' TestNoCopiesGoIfTheStoreCannotBeLookedAt
+plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.ReadsBack(id))/& || g.co.shed[id] \&\& !g.soon(d)/' TestNoCopiesGoIfTheStoreCannotBeLookedAt
+
+plant read-back-bars-drains control/coordinator/tasks/admission.go 's/ts.readers += 1 - tasksOnly(n)/ts.readers += 1 - 0*tasksOnly(n)/' TestADrainBeginsBesideAReadBack
+plant read-back-never-yields control/coordinator/tasks/checks.go 's/if ts.slots.checks <= keep {/if true {/' TestTheJobsEndInterruptsAReadBackWhichThenResumes
+plant unread-called-intact control/coordinator/commands/series.go 's/subject != nil && !subject.missed ||/subject == nil || true ||/' TestAVerifyEndsBesideDrainsAndVouchesOnlyForWhatItHasRead
+plant pin-after-last-drain control/coordinator/commands/ending.go 's/if !d.ending {/if true {/' TestAfterTheLastDrainOnlyWhatIsDurableIsPinned
+plant read-backs-stop-saves control/coordinator/collect/gate.go 's/ || g.waiveReadBack()//' TestSavesGoOnInAnOutageWithThreeReadBacksWaiting
+plant lost-month-untold control/catalog/retain.go 's/r.lost = c.lostBy(limits.Durable, whole)//' TestALostMonthIsNamedUntilItIsGivenUp
+plant leader-keeps-own-clock control/coordinator/term/term.go 's/return t.Add(-c.Skew)/return t/' TestANewLeaderTimesADrainByTheEpochsClock
+
+simulation=TestMonthsOutliveRot
+plant month-goes-unread control/coordinator/collect/keep.go 's/ || co.kept.NamesByStep(id)//'
+plant read-back-believed control/coordinator/storework/proof.go 's/if report != nil && report.Error == "" {/if report != nil {/'
 
 simulation=TestACheckpointSurvivesARow
 plant rows-ignored control/placement/zones.go 's/zones\[rack.Name\] = domain/_ = domain/'
@@ -164,6 +176,10 @@ plant keepers-in-one-row control/coordinator/roles/zones.go 's/zones = ro.cat.Ke
 packages=(./internal/lab/sim)
 plant cachers-untold control/coordinator/copies/copies.go 's/range c.Caches.Of(b) {/range c.Caches.Of(b)[:0] {/' TestAThirdOfTheNodesAreLostAndOnlyTheirShareIsReadFromTheStore
 plant told-rank-overtaken control/coordinator/restores/newer.go 's/t.untold < run.Size/t.untold == 0/' TestAThirdOfTheNodesComeBackWhileTheStoreIsRead
+
+packages=(./internal/control/catalog)
+plant unread-needs-nothing control/catalog/rounds.go 's/ || Unread(k))/)/' TestNothingIsDeletedBecauseACheckpointCannotBeRead
+plant lost-round-end-goes control/catalog/rounds.go 's/(!earlier.Durable() || /(!Secure(earlier) || /' TestNothingIsDeletedBecauseACheckpointCannotBeRead
 
 packages=(./internal/control/cluster)
 plant silent-host-gets-leeway control/cluster/hail.go 's/if !h.quiet(timing.Glance) ||/if true ||/' TestAHailBearsWhatSlowHostsForetell

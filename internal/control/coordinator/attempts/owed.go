@@ -9,17 +9,21 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// The rule's checkpoints are never dropped for room. Once they fill the nodes, plain calls are skipped, and a required one waits for as long as their drain moves.
+// Pins and the rule's checkpoints are never dropped for room. Once they fill the nodes, plain calls are skipped, and a required
+// one waits for as long as the store gets on. So does one that only the store can save, and that queues behind another.
 
 // awaitsDrain reports whether a is such a call.
 func (at *Attempts) awaitsDrain(a *Attempt, room Room) bool {
-	return a.required && room.Waiting() > 0 && at.term.StoreError() == "" && at.work.DrainError() == "" && at.term.Since(at.work.DrainMoved()) < at.term.AttemptDeadline() &&
-		len(at.runs.MissingNodes()) == 0 && slices.ContainsFunc(a.pieces, func(p Piece) bool { return room.FullFor(p, a.times.called) != nil })
+	getsOn := at.term.StoreError() == "" && at.work.DrainError() == "" && at.term.Since(at.work.Moved()) < at.term.AttemptDeadline()
+	if !a.required && !a.pin || !getsOn || len(at.runs.MissingNodes()) > 0 {
+		return false
+	}
+	return at.StoreBusy() && at.needsStore(a) || slices.ContainsFunc(a.pieces, func(p Piece) bool { return room.FullFor(p, a.times.called) != nil })
 }
 
 // followRoom counts the drain's progress as that of the call which waits for it.
 func (at *Attempts) followRoom(a *Attempt, room Room) {
-	if moved := at.work.DrainMoved(); at.awaitsDrain(a, room) {
+	if moved := at.work.Moved(); at.awaitsDrain(a, room) {
 		at.roomBeat, a.times.drained = moved.Truncate(at.fleet.Pace().Report()).Unix(), moved
 		if moved.After(at.saves.At()) {
 			at.saves.Add(1, moved)

@@ -82,7 +82,22 @@ func (co *Collector) Explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
 		info.KeptFor = []string{"until the nodes have reported"}
 	}
 	givenUp := !co.copies.Whole(k) && slices.Contains(co.cat.Next.GivenUp, k.Record.Id)
-	info.Owed = !k.Durable() && co.kept.Owes(k.Record.Id) && !givenUp
+	info.Owed = !k.Durable() && co.kept.Owes(k.Record.Id) && !givenUp || co.kept.Misses(k.Record.Id) && !givenUp
+}
+
+// Outlived reports whether k is only what is left of a checkpoint that the last saved ones have replaced. A node may bring its record
+// back, and retention keeps that until the newer ones' records are in enough domains again. Nobody has lost anything with it.
+func (co *Collector) Outlived(k *pb.Checkpoint) bool {
+	id, newer := k.Record.Id, 0
+	if k.InStore() || !co.cat.Inherited(id) || co.copies.Whole(k) || co.BoundForStore(id) || co.kept.Misses(id) || co.cat.History().AwaitsPin(k, co.copies.Whole) {
+		return false
+	}
+	for _, other := range co.cat.Checkpoints {
+		if catalog.Candidate(other, id+1) && !catalog.IsRollback(other) && co.copies.Whole(other) {
+			newer++
+		}
+	}
+	return newer >= co.fleet.Keep()
 }
 
 // Waiting implements attempts.Room.
@@ -92,6 +107,9 @@ func (co *Collector) Waiting() int { return co.kept.Waiting }
 func (co *Collector) BoundForStore(id uint64) bool {
 	return co.Pinned(id) || co.kept.Owes(id) || co.kept.Names(id)
 }
+
+// ReadsBack reports whether the nodes' last copies of a checkpoint go only once its files in the store have been read whole.
+func (co *Collector) ReadsBack(id uint64) bool { return co.Pinned(id) || co.kept.NamesByStep(id) }
 
 // Irreplaceable reports whether the next save is no substitute for k: the rule wants it, or it has outlived one save and will outlive the next.
 func (co *Collector) Irreplaceable(k *pb.Checkpoint) bool {

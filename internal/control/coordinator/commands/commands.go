@@ -154,7 +154,7 @@ func (d *Desk) awaitsRecord(r *request, k *pb.Checkpoint) bool {
 func (d *Desk) fullStatus(brief bool) *pb.Status {
 	s := d.reporter.Status(brief)
 	s.HaltUnixMs, s.HeardHaltUnixMs, s.Halts = d.haltUnixMs, d.heardHaltUnixMs, d.cat.Next.Halts
-	s.RelaunchUnixMs, s.StoreUpkeepBytes = d.relaunchUnixMs, d.tasks.UpkeepBytes()
+	s.RelaunchUnixMs, s.StoreUpkeepBytes = d.relaunchUnixMs, d.tasks.Upkeep().Bytes()
 	if n := len(s.Checkpoints); n > 0 && s.Checkpoints[n-1].State != pb.StateLost {
 		r := d.cat.Find(s.Checkpoints[n-1].Id).GetRecord()
 		s.NewestCall = &pb.LastCall{Run: r.GetRunId(), Seq: r.GetSeq()}

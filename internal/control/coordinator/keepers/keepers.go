@@ -63,17 +63,19 @@ func (ke *Keepers) Step() {
 }
 
 // needed returns the checkpoints that keepers are to have, in the order of their worth. Those are the kept ones that the store lacks.
-// A durable pin is gathered too while the nodes have it, since their copies may go only once the store's have been read back, and that takes far longer.
+// A durable one is gathered too while the nodes have it, if their copies may go only once the store's have been read back, since that takes far longer.
 func (ke *Keepers) needed() []*pb.Checkpoint {
 	var bound, others, unproven []*pb.Checkpoint
 	for _, k := range slices.Backward(ke.cat.Checkpoints) {
 		id := k.Record.Id
 		switch stays := ke.copies.IsLocal(id) || !ke.copies.Retaining(); {
-		case !stays || !ke.cat.History().Usable(k) || ke.copies.Lost(k):
+		case k.Summarized(): // it names no bundle to gather, and is expanded if a node has one
+		case !ke.cat.History().Usable(k) || ke.copies.Lost(k):
 		case catalog.Secure(k):
-			if ke.collector.Pinned(id) && ke.copies.AnyCopy(k) {
+			if ke.collector.ReadsBack(id) && ke.copies.AnyCopy(k) && (stays || ke.cat.HasDonors() && id > ke.cat.Released) {
 				unproven = append(unproven, k)
 			}
+		case !stays:
 		case ke.boundForStore(k):
 			bound = append(bound, k)
 		default:

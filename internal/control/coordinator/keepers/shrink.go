@@ -109,7 +109,7 @@ func (ke *Keepers) stepShrinking() {
 		ke.log(chosen, fmt.Sprintf("the keepers have changed, and are now %d", len(chosen.Names)))
 	case ke.dependence() != "":
 		ke.proofs.Close()
-	case ke.proofs.Hold(ke.collector.Pinned):
+	case ke.proofs.Hold(ke.collector.ReadsBack):
 		ke.proofs.Close()
 		ke.release()
 	}

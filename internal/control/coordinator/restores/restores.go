@@ -342,7 +342,7 @@ func (rs *Restores) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *ta
 	if err := rs.awaitRoom(choice, r, t.cramped, room); err != nil {
 		rs.fail(choice, err)
 	} else if t.restored > 0 {
-		if err := rs.missingRanks(run, r, t); err != nil {
+		if err := rs.missingRanks(run, choice.Round, r, t); err != nil {
 			rs.fail(choice, err)
 		}
 	}
@@ -368,13 +368,15 @@ func (rs *Restores) droppedBlock(round uint64) bool {
 }
 
 // missingRanks returns an error if the ranks that have their bytes wait in vain.
-func (rs *Restores) missingRanks(run *pb.Run, r *round, t *tally) error {
+func (rs *Restores) missingRanks(run *pb.Run, number uint64, r *round, t *tally) error {
 	for _, p := range rs.runs.Parts() {
 		if int(p.Connected) < ranks.Count(p.Ranks) {
 			return errcode.New(errcode.Unreachable, "a rank on %s left before the restore was complete; launch the job again", p.Node.Name())
 		}
 	}
-	if t.entered >= int(run.Size) {
+	// Ranks come to their first restore after a set-up of any length. One that has gone on to a checkpoint will not come.
+	settingUp := number == 0 && rs.runs.ConnectedRanks() >= run.Size && len(rs.attempts.Open()) == 0
+	if t.entered >= int(run.Size) || settingUp {
 		r.waiting = time.Time{}
 		return nil
 	}

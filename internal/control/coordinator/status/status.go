@@ -61,7 +61,7 @@ func New(
 func (rp *Reporter) List() []*pb.CheckpointInfo {
 	var infos []*pb.CheckpointInfo
 	for _, k := range rp.cat.Checkpoints {
-		if info := rp.Info(k); info != nil && rp.confirmer.Visible(k) {
+		if info := rp.Info(k); info != nil && rp.confirmer.Visible(k) && !rp.collector.Outlived(k) {
 			infos = append(infos, info)
 		}
 	}

@@ -82,6 +82,14 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, cp *copies.Copies, wi 
 // DrainMoved returns when the drain in hand last made progress.
 func (w *Work) DrainMoved() time.Time { return w.drainMoved }
 
+// Moved returns when the store last got on with anything that frees room on the nodes: a drain, a read-back or a file that is written again.
+func (w *Work) Moved() time.Time {
+	if upkeep := w.tasks.Upkeep().At(); upkeep.After(w.drainMoved) {
+		return upkeep
+	}
+	return w.drainMoved
+}
+
 // DrainGetsOn reports whether the store is taking its bytes.
 func (w *Work) DrainGetsOn() bool {
 	return w.drainError == "" && w.term.Since(w.drainWrote) < timing.TaskStall

@@ -11,12 +11,13 @@ import (
 )
 
 // Proof is fresh evidence that the store has a checkpoint. The nodes' last copies of one that is kept go only on that, whatever
-// the reason for which they go. It takes a look at the directory and, for a pin, a read of each file of which a node has a copy.
+// the reason for which they go. It takes a look at the directory and, for a pin or one that the rule names by its step, a read
+// of each file of which a node has a copy.
 type Proof struct {
 	work       *Work
 	checkpoint *pb.Checkpoint
 	asked      time.Time
-	listed     bool // the reads that a pin needs
+	listed     bool // the reads
 	unread     []read
 	reading    []*tasks.Task
 	lastRead   time.Time
@@ -33,11 +34,11 @@ func (w *Work) NewProof(k *pb.Checkpoint) *Proof {
 }
 
 // Holds moves the proof on, and reports whether it is complete. What it finds wrong makes the checkpoint insecure, and so is written again.
-func (p *Proof) Holds(pin bool) bool {
+func (p *Proof) Holds(readBack bool) bool {
 	w, k := p.work, p.checkpoint
 	if !w.LookedAt(k, p.asked) || !catalog.Secure(k) {
 		return false
-	} else if !pin {
+	} else if !readBack {
 		return true
 	}
 	if !p.listed {
@@ -53,7 +54,7 @@ func (p *Proof) Holds(pin bool) bool {
 	return len(p.unread)+len(p.reading) == 0 && w.LookedAt(k, p.lastRead)
 }
 
-// Reading reports whether the first look has found a pin's files.
+// Reading reports whether the first look has found the files that are to be read.
 func (p *Proof) Reading() bool { return p.listed }
 
 // Moved returns when the proof last made progress.

@@ -18,7 +18,7 @@ type Proofs struct {
 func (w *Work) NewProofs() *Proofs { return &Proofs{w, map[uint64]*Proof{}} }
 
 // Hold moves them on, and reports whether the store is shown to have each kept checkpoint of which such nodes have the last copies.
-func (p *Proofs) Hold(pinned func(id uint64) bool) bool {
+func (p *Proofs) Hold(readsBack func(id uint64) bool) bool {
 	w := p.work
 	proven := !slices.ContainsFunc(w.cat.Checkpoints, w.copies.Summaries.Awaited)
 	for _, k := range w.cat.Checkpoints {
@@ -29,7 +29,7 @@ func (p *Proofs) Hold(pinned func(id uint64) bool) bool {
 		if p.open[id] == nil {
 			p.open[id] = w.NewProof(k)
 		}
-		proven = p.open[id].Holds(pinned(id)) && proven
+		proven = p.open[id].Holds(readsBack(id)) && proven
 	}
 	return proven
 }

@@ -3,7 +3,9 @@ package tasks
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -50,7 +52,7 @@ func (ts *Tasks) interruptChecks(keep int) {
 
 // upkeep counts the bytes that are read back from the store, or written there again. Neither shows in a drain's progress.
 type upkeep struct {
-	bytes  int64
+	term.Motion
 	failed map[uint64]int64 // by bundle: how far its tries have got, since one last ended well
 }
 
@@ -59,9 +61,9 @@ func isUpkeep(t *Task) bool {
 }
 
 // advance takes in a task's next count. What an earlier try did in vain is no progress.
-func (u *upkeep) advance(t *Task, done int64) {
+func (u *upkeep) advance(t *Task, done int64, now time.Time) {
 	if isUpkeep(t) && !t.ended {
-		u.bytes += max(0, done-max(t.done, u.failed[t.Bundle().Id]))
+		u.Add(done-max(t.done, u.failed[t.Bundle().Id]), now)
 	}
 }
 
@@ -75,5 +77,5 @@ func (u *upkeep) end(t *Task, report *pb.TaskReport) {
 	}
 }
 
-// UpkeepBytes returns that count.
-func (ts *Tasks) UpkeepBytes() int64 { return ts.upkeep.bytes }
+// Upkeep returns that count.
+func (ts *Tasks) Upkeep() term.Motion { return ts.upkeep.Motion }

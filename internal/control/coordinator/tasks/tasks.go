@@ -166,7 +166,7 @@ func (ts *Tasks) watchTask(t *Task) {
 			continue
 		}
 		if t.stored, t.setback, t.opened = r.StoredBytes, r.Setback, r.Opened; r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
-			ts.upkeep.advance(t, r.BytesDone)
+			ts.upkeep.advance(t, r.BytesDone, ts.term.Now())
 			t.done, t.moved = r.BytesDone, ts.term.Now()
 			for _, other := range loadOf(t.Node).tasks {
 				if other.mayWaitFor(t) {
