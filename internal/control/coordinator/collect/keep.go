@@ -85,21 +85,6 @@ func (co *Collector) Explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
 	info.Owed = !k.Durable() && co.kept.Owes(k.Record.Id) && !givenUp || co.kept.Misses(k.Record.Id) && !givenUp
 }
 
-// Outlived reports whether k is only what is left of a checkpoint that the last saved ones have replaced. A node may bring its record
-// back, and retention keeps that until the newer ones' records are in enough domains again. Nobody has lost anything with it.
-func (co *Collector) Outlived(k *pb.Checkpoint) bool {
-	id, newer := k.Record.Id, 0
-	if k.InStore() || !co.cat.Inherited(id) || co.copies.Whole(k) || co.BoundForStore(id) || co.kept.Misses(id) || co.cat.History().AwaitsPin(k, co.copies.Whole) {
-		return false
-	}
-	for _, other := range co.cat.Checkpoints {
-		if catalog.Candidate(other, id+1) && !catalog.IsRollback(other) && co.copies.Whole(other) {
-			newer++
-		}
-	}
-	return newer >= co.fleet.Keep()
-}
-
 // Waiting implements attempts.Room.
 func (co *Collector) Waiting() int { return co.kept.Waiting }
 

@@ -61,7 +61,7 @@ func New(
 func (rp *Reporter) List() []*pb.CheckpointInfo {
 	var infos []*pb.CheckpointInfo
 	for _, k := range rp.cat.Checkpoints {
-		if info := rp.Info(k); info != nil && rp.confirmer.Visible(k) && !rp.collector.Outlived(k) {
+		if info := rp.Info(k); info != nil && rp.confirmer.Visible(k) && !rp.outlived(k, info) {
 			infos = append(infos, info)
 		}
 	}
@@ -73,6 +73,21 @@ func (rp *Reporter) List() []*pb.CheckpointInfo {
 	}
 	slices.SortStableFunc(infos, func(a, b *pb.CheckpointInfo) int { return cmp.Compare(a.Id, b.Id) })
 	return infos
+}
+
+// outlived reports whether k is only what is left of a checkpoint that the last saved ones have replaced. A node may bring its record
+// back, and retention keeps that until the newer ones' records are in enough domains again. Nobody has lost anything with it.
+func (rp *Reporter) outlived(k *pb.Checkpoint, info *pb.CheckpointInfo) bool {
+	id, newer := k.Record.Id, 0
+	if k.InStore() || !rp.cat.Inherited(id) || rp.copies.Whole(k) || rp.collector.BoundForStore(id) || info.Owed || rp.cat.History().AwaitsPin(k, rp.copies.Whole) {
+		return false
+	}
+	for _, other := range rp.cat.Checkpoints {
+		if catalog.Candidate(other, id+1) && !catalog.IsRollback(other) && rp.copies.Whole(other) {
+			newer++
+		}
+	}
+	return newer >= rp.fleet.Keep()
 }
 
 // Info describes k, or returns nil if it is not reportable.
