@@ -47,3 +47,31 @@ The announcement now names the `kedge run` that started the rank.
 That deleted the agent's inquest and its verb, about 120 lines. An announcement of 0.6.0 has the same form, with a random number where the launcher's name now is, so it leads to the question.
 
 The cost falls on programs that are launched by hand: they are now asked after a crash in which the agents lived. A job that is killed at its time limit in the middle of such a dump is asked too, in its next allocation. I weighed counting the same Slurm job as the same launcher. A user can hold a requeued job and edit its files, so that would have been a guess.
+
+## Only a change between two runs is an edit
+
+Announcements cover only the writes that follow a route at once. A program may [keep the path](bugs/scr-kept-route-taken-for-edit.md), [move the old file first](bugs/scr-renamed-dump-taken-for-edit.md) or [never route](bugs/unrouted-dump-taken-for-edit.md), and [VeloC](bugs/veloc-dump-taken-for-edit.md) has no such routes. So a change is now judged by when it was made, in `client/dropin/runs.c`, for both libraries.
+
+| Way | Verdict |
+|---|---|
+| Announce more routes, and for longer | It misses a write that has none. |
+| Note each file's size and time as a run starts and ends | Weighed on paper. It compares no clocks. But SCR's table has only hashes, so it would cover only the newest checkpoint, and a launch that dies before its survey would lose the user's edit. |
+| Have `kedge run` note the end | It knows neither the prefix nor the files, and is gone after a time limit. |
+| Note when each run began and ended | Chosen. It is one small file, whatever the number of files and checkpoints, and an edit stays one until the file's time changes. |
+
+The times are those that the file system gives the note, so no node's own clock is read. A run has ended once its process has finalized the library and exits, since some programs dump after they finalize.
+
+| The file was written | The restart |
+|---|---|
+| Before any run, or after one had ended | It reads the edit. |
+| In this run, or in one that the same `kedge run` launched again, or in one that ended | It reads Kedge's copy. |
+| In or after any other run whose end was not noted | It asks. The answer is noted, and holds for later runs. |
+| Between two launches of one `kedge run`, of which the first had ended | It asks, since the job's script may have made an edit. |
+| In a run, but it was moved or its mode changed after that | It asks, since a user may have prepared it meanwhile. |
+| In a run, to a checkpoint that is not the newest | It asks, since a user may edit a pin and then roll the running job back. |
+
+Lustre takes a file's time from its writer's clock. So if some of an SCR checkpoint's files seem to be from just before a run's end and others from after it, the restart asks too. The first version did not keep the user's answer, and `scr-loose-change-after-lost-node.sh` failed.
+
+**Costs.** An edit after a crash needs `KEDGE_REPLACE`. Where only whole seconds are kept, the first launch of a `kedge run` waits up to a second as it starts, and a launch that ends well does so as it exits. The note keeps the last 1,024 runs.
+
+**What is left.** A writer that outlives the noted process, such as a later command of the job's script, passes for the user, and it may well be meant to. VeloC's processes each judge their own file, so there a node whose clock is ahead of the note's by more than the time from a dump to the exit is not noticed. An edit of the newest checkpoint while the job runs counts as the job's, and is set aside.

@@ -80,6 +80,7 @@ struct dataset {
   gid_t group;
   bool seeded;                    /* a staged file begins as a copy of the one at its own path */
   bool placed;                    /* its files were all put at their own paths, and no later ones over them */
+  bool disputed;                  /* of a restored one: the job or the user may have changed one there */
   struct list paths;              /* of a restored one: see dataset_list_paths */
   struct strings announced;       /* of an output: the keys that this rank was the first to route */
   struct list before;             /* and a struct writer for each file that was there */

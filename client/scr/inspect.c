@@ -1,5 +1,5 @@
 /* What a checkpoint's own paths hold. A file that differs is the user's edit only if this checkpoint
- * was the last to write that path, and finished. */
+ * was the last to write that path, and finished, and the change came between two runs. */
 #include <errno.h>
 #include <stdio.h>
 #include <unistd.h>
@@ -27,7 +27,15 @@ static bool was_placed_by(const struct dataset *d, struct writer w) { return d->
 
 static bool is_doubted(const struct dataset *d, struct writer w) { return d->token && w.token == d->token && w.state == DOUBTED; }
 
-enum finding examine(const struct dataset *d, const struct file *f) {
+/* While a job runs, its user may well edit an older checkpoint, and then go back to that. */
+static enum author author_of(const struct dataset *d, const struct stat *info) {
+  enum author author = runs_author(info);
+  bool is_older = writer_of("prefix").path && writer_of("prefix").token != d->token;
+  return author != THE_USER && (is_older || (d->disputed && author == AN_ENDED_RUN)) ? EITHER : author;
+}
+
+/* Sets *author if the file's bytes and the table allow an edit. */
+static enum finding examine_change(const struct dataset *d, const struct file *f, enum author *author) {
   char own[SCR_MAX_FILENAME];
   struct stat info;
   if (!own_path(f->key, own)) return UNREADABLE;
@@ -47,8 +55,12 @@ enum finding examine(const struct dataset *d, const struct file *f) {
   if (as_written && (!d->held || was_placed_by(d, w))) return SAME;
   enum likeness likeness = info.st_size <= f->bytes ? compare_with_held(d, f) : OTHER_BYTES;
   if (info.st_size == f->bytes && likeness == SAME_BYTES) return SAME;
-  return (was_placed_by(d, w) || is_doubted(d, w)) && may_be_edit(own, likeness, f->mtime_ns, &info) ? EDIT : w.state == OUTPUT ? output : FOREIGN;
+  if (!(was_placed_by(d, w) || is_doubted(d, w)) || !may_be_edit(own, likeness, f->mtime_ns, &info)) return w.state == OUTPUT ? output : FOREIGN;
+  *author = is_doubted(d, w) ? EITHER : author_of(d, &info);
+  return *author == THE_USER || *author == EITHER ? EDIT : FOREIGN;
 }
+
+enum finding examine(const struct dataset *d, const struct file *f) { return examine_change(d, f, &(enum author){0}); }
 
 unsigned on_any_rank(unsigned bits) {
   MPI_Allreduce(MPI_IN_PLACE, &bits, 1, MPI_UNSIGNED, MPI_BOR, dropin.comm);
@@ -65,8 +77,7 @@ static bool finish_move(struct dataset *d) {
 }
 
 struct survey {
-  unsigned findings;
-  bool doubted;
+  unsigned findings, authors; /* a bit for each */
   bool placed, entered;                                   /* by the table, and under each file's own path */
   char edit[SCR_MAX_FILENAME], foreign[SCR_MAX_FILENAME]; /* the first of each */
 };
@@ -75,8 +86,10 @@ static struct survey survey(const struct dataset *d) {
   struct survey s = {.placed = true, .entered = true};
   FOR_EACH_FILE(f, d) {
     struct writer w = writer_of(f.key);
-    s.placed &= was_placed_by(d, w), s.entered &= w.path != 0, s.doubted |= is_doubted(d, w);
-    enum finding found = examine(d, &f);
+    s.placed &= was_placed_by(d, w), s.entered &= w.path != 0;
+    enum author author = THE_USER;
+    enum finding found = examine_change(d, &f, &author);
+    s.authors |= 1u << author;
     if (S_ISDIR(f.mode) && (found == SAME || found == RESULT)) continue;
     /* A program cannot see that a directory lacks a file, or that it has another checkpoint's instead. */
     if (!d->held && found == MISSING && routed_directory_above(d, f.key)) found = FOREIGN;
@@ -84,7 +97,7 @@ static struct survey survey(const struct dataset *d) {
     if (name && !*name) own_path(f.key, name);
     s.findings |= found;
   }
-  s.findings = on_any_rank(s.findings), s.doubted = on_any_rank(s.doubted);
+  s.findings = on_any_rank(s.findings), s.authors = on_any_rank(s.authors);
   s.placed = dropin_everywhere(s.placed), s.entered = dropin_everywhere(s.entered);
   dropin_share_first(s.edit, sizeof s.edit);
   dropin_share_first(s.foreign, sizeof s.foreign);
@@ -102,14 +115,19 @@ static bool sweep_dropped(const struct dataset *d) {
 
 bool dataset_inspect(struct dataset *d, enum condition *condition) {
   d->where = d->held ? IN_KEDGE : IN_PLACE;
+  d->disputed = false;
   if (!dataset_list_paths(d, &d->paths) || !writers_load() || !finish_move(d) || !spread_compare(d)) return false;
   struct survey s = survey(d);
+  /* One dump may seem to lie on both sides of a run's end, if the nodes' clocks differ. */
+  if (s.findings & EDIT && s.authors & 1u << AN_ENDED_RUN) d->disputed = true, s = survey(d);
   if (s.findings & UNREADABLE) return false;
-  if (s.doubted && s.findings & EDIT && !dropin_may_replace())
+  d->disputed |= (s.authors & 1u << EITHER) != 0;
+  if (d->disputed && !dropin_may_replace())
     return dropin_tell(
-        "%s has changed since %s was saved, and a run of an earlier command had routed it when it died, so Kedge cannot tell who wrote it. "
+        "%s has changed since %s was saved, perhaps while the job ran, so Kedge cannot tell who wrote it. "
         "To go on from the files as they are, set KEDGE_REPLACE=%lld. Otherwise %s",
         s.edit, d->name, (long long)dropin.found_id, d->held ? "move that checkpoint's files away, to get Kedge's copies" : "go back with `kedge rollback ID`");
+  if (d->disputed && !dropin_everywhere(runs_vouch())) return false;
   *condition = !(s.findings & ~SAME) ? INTACT : s.findings & EDIT ? EDITED : s.findings == RESULT ? SUPERSEDED : ABSENT;
   if (*s.foreign && d->held) {
     dropin_tell("%s differs from the saved %s, and is damaged or has been written since; the restart reads Kedge's copy", s.foreign, d->name);

@@ -28,15 +28,6 @@ static struct stamp stamp_of(const struct list *present) {
 
 static bool is_same(struct stamp a, struct stamp b) { return a.bytes == b.bytes && a.mtime_ns == b.mtime_ns; }
 
-/* The launches of one `kedge run` are named launch-NAME-N. See internal/base/rankenv. */
-static uint64_t launcher(void) {
-  static const char *const variables[] = {"KEDGE_LAUNCHED", "KEDGE_RUN"};
-  char name[128];
-  for (size_t i = 0; i < sizeof variables / sizeof *variables; i++)
-    if (getenv(variables[i]) && sscanf(getenv(variables[i]), "launch-%127[^-]", name) == 1) return hash_of(name);
-  return 0;
-}
-
 static bool link_of(const char *key, char path[SCR_MAX_FILENAME]) {
   char name[96];
   snprintf(name, sizeof name, ANNOUNCED "/%" PRIx64 "." LOOSE, hash_of(key));
@@ -51,7 +42,7 @@ static bool remove_link(const char *key) {
 static bool announce(const char *key, const char *link, const struct list *present) {
   char text[ANNOUNCEMENT_BYTES];
   struct stamp found = stamp_of(present);
-  snprintf(text, sizeof text, "%016" PRIx64 " %" PRIu64 " %" PRIu64 " %s", launcher(), found.bytes, found.mtime_ns, key);
+  snprintf(text, sizeof text, "%016" PRIx64 " %" PRIu64 " %" PRIu64 " %s", runs_launcher(), found.bytes, found.mtime_ns, key);
   if (!output_make_announced()) return false;
   FOR_EACH(struct writer, w, *present) outwait_stamp(w->mtime_ns);
   if (symlink(text, link) != 0) return errno == EEXIST || dropin_fail("create %s: %m", link);
@@ -87,7 +78,7 @@ bool loose_judge(const char *announcement, struct list *paths) {
   int key_at = 0;
   sscanf(announcement, "%" SCNx64 " %" SCNu64 " %" SCNu64 " %n", &started_by, &routed.bytes, &routed.mtime_ns, &key_at);
   if (!key_at) return dropin_fail("a link in %s/.kedge-writing is damaged; remove that directory", prefix());
-  bool is_relaunch = started_by && started_by == launcher();
+  bool is_relaunch = started_by && started_by == runs_launcher();
   struct list present = {0};
   bool ok = output_list_present(announcement + key_at, is_relaunch ? DISTURBED : DOUBTED, &present);
   if (ok && !is_same(stamp_of(&present), routed)) ok = list_add(paths, present.at, present.bytes);

@@ -67,7 +67,7 @@ bool lineage_note_restart(const char *name, int version, bool ok) {
 }
 
 static bool find_older(const char *name, int lowest, int highest, struct older *older) {
-  if (!older_find((struct wish){name, .by_version = true, .min_step = lowest, .max_step = highest}, older)) return false;
+  if (!dropin_everywhere(!persistent_is_disputed()) || !older_find((struct wish){name, .by_version = true, .min_step = lowest, .max_step = highest}, older)) return false;
   if (!older->id)
     return dropin_tell("version %d of %s%s was asked for, but is not kept; see `kedge list`", highest, name,
                        lowest < highest ? " or an older one" : "");

@@ -23,6 +23,7 @@ static char directory[PATH_MAX]; /* empty if it is not set */
 static unsigned own_id;
 static double interval_s;
 static time_t last_flush;
+static bool disputed;
 static struct entries understood; /* the id says whether this run has read an edit of the name's file, and not yet replaced that */
 
 /* The copy runs beside the program, as it does in the real library. */
@@ -43,13 +44,14 @@ bool persistent_open(unsigned id) {
   own_id = id;
   entries_clear(&understood);
   interval_s = *directory = 0;
+  disputed = false;
   last_flush = time(NULL);
   const char *named = settings_get("VELOC_PERSISTENT"), *interval = settings_get("VELOC_PERSISTENT_INTERVAL");
   if (interval && atoi(interval) < 0) return true; /* VeloC's way to turn it off */
   return settings_number("VELOC_PERSISTENT_INTERVAL", &interval_s) && (!named || absolute(named, directory));
 }
 
-bool persistent_adopt(void) { return adopted_open(directory, own_id); }
+bool persistent_adopt(void) { return adopted_open(directory, own_id) && (!*directory || writer_begin_run(directory, own_id, false)); }
 
 static bool path_for(unsigned id, const char *name, int version, char path[PATH_MAX]) {
   return print_path(path, "%s/%s-%u-%d.dat", directory, name, id, version);
@@ -161,7 +163,7 @@ static bool announce(void) {
   struct writer due;
   char partial[PATH_MAX];
   bool was_due = writer_find_due(directory, own_id, flush.writer.name, &due);
-  if (!writer_announce(directory, own_id, &flush.writer)) return false;
+  if (!writer_begin_run(directory, own_id, true) || !writer_announce(directory, own_id, &flush.writer)) return false;
   for (int restored = 0; was_due && restored < 2 && name_partial(&due, restored, partial); restored++) unlink(partial);
   return true;
 }
@@ -364,12 +366,26 @@ bool persistent_is_edited(const char *name, int version, uint64_t token, const c
   if (likeness == SAME_BYTES) return false; /* a copy of the directory has the same bytes under other times */
   bool edited = w.state == NOT_NOTED ? is_edit_without_note(&w, name, version, routed) : w.state >= PLACED && token && w.token == token;
   edited = edited && may_be_edit(w.path, likeness, w.mtime_ns, &info) && !is_routed_by_another(name, w.path);
+  enum author author = edited ? runs_author(&info) : THE_JOB;
+  /* While a job runs, its user may well edit an older version, and then go back to that. */
+  if (edited && author != THE_USER && newest_listed(name, INT_MAX, ALL) != version) author = EITHER;
+  if (author == EITHER && !dropin_may_replace()) {
+    disputed = true;
+    return dropin_fail(
+        "%s has changed since version %d of %s was saved, perhaps while the job ran, so Kedge cannot tell who wrote it. To go on from "
+        "the files as they are, set KEDGE_REPLACE=%lld. Otherwise move that version's files away, to get Kedge's copies",
+        w.path, version, name, (long long)dropin.found_id);
+  }
+  if (author == EITHER && !runs_vouch()) return disputed = true, false;
+  edited = author == THE_USER || author == EITHER;
   dropin_fail("%s has changed since version %d of %s was saved%s", w.path, version, name,
-              edited ? ", so the restart reads it" : ", perhaps by damage, another rank or a later version; the restart reads Kedge's copy");
+              edited ? ", so the restart reads it" : ", perhaps by damage, the job itself or a later version; the restart reads Kedge's copy");
   if (edited) entries_note(&understood, name, true);
   strcpy(path, w.path);
   return edited;
 }
+
+bool persistent_is_disputed(void) { return disputed; }
 
 /* Two runs may each have left the files of some ranks. */
 static bool is_of_one_run(const char *name, int version) {

@@ -24,6 +24,8 @@ bool persistent_is_busy(void);
 /* Whether a user has changed the file of the checkpoint with this token, of which held is Kedge's copy. If so, path is
  * where it is. Any change is reported. asked is the program's name for the file, or NULL. */
 bool persistent_is_edited(const char *name, int version, uint64_t token, const char *asked, const char *held, char path[PATH_MAX]);
+/* Whether that has met a change which may be the job's or the user's. The run can then restart from nothing. */
+bool persistent_is_disputed(void);
 
 /* Collective: the newest version up to limit that is whole on every rank, or -1. *any tells whether a rank has one that may have been saved. */
 int persistent_find(const char *name, int limit, bool *any);

@@ -211,6 +211,7 @@ static bool route_read(const char *original) {
   } else if (!dropin_ok(kedge_read_path(dropin.kedge, file_entry(state.name).name, held, sizeof held))) {
     return false;
   } else if (!persistent_is_edited(state.name, state.version, saved_token(), original, held, own)) {
+    if (persistent_is_disputed()) return false;
     path = held;
   }
   return snprintf(state.routed, sizeof state.routed, "%s", path) < VELOC_MAX_NAME || dropin_fail("%s is too long a path", path);
