@@ -86,6 +86,8 @@ type Client struct {
 	k *C.kedge_t
 	// The core keeps each region's address between calls, so Go memory is pinned.
 	pins map[string]*runtime.Pinner
+	// The core would take an inner set-up with the same key for the outer one's end.
+	settingUp bool
 }
 
 // clients keeps open clients from the collector, which aborts the program if it

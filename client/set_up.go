@@ -18,18 +18,30 @@ type Results struct {
 // Every rank makes the same calls. Only a relaunch after a fault recalls them, for the same program, arguments and key.
 // A set-up that follows Probe or Restore is recalled only with the same checkpoint, unless it has AnyStep.
 func (c *Client) SetUp(key string, flags Flags, body func(Results) error) (err error) {
+	if c.settingUp {
+		return &Error{ErrInvalid, "a set-up is under way; begin the next one after it has returned"}
+	}
 	var s cStrings
 	defer s.free()
 	var code C.int
-	for text := s.add(key); C.kedge_setting_up(c.k, text, C.uint(flags), &code) != 0; {
-		if err = body(Results{C.kedge_is_loading(c.k) != 0, c}); err != nil {
+	text := s.add(key)
+	if C.kedge_setting_up(c.k, text, C.uint(flags), &code) == 0 {
+		return c.result(code)
+	}
+	c.settingUp = true
+	returned := false
+	defer func() { // body may panic
+		if !returned || err != nil {
 			C.kedge_cancel(c.k, nil)
 		}
-	}
-	if err != nil {
-		return err
-	}
-	return c.result(code)
+		c.settingUp = false
+		if C.kedge_setting_up(c.k, text, C.uint(flags), &code); err == nil {
+			err = c.result(code)
+		}
+	}()
+	err = body(Results{C.kedge_is_loading(c.k) != 0, c})
+	returned = true
+	return err
 }
 
 // Field has one result remembered, or fills it. Data is as for Protect, and Client.SavedSize knows the size of one

@@ -119,4 +119,7 @@ func TestMistakesInASetUpAreErrors(t *testing.T) {
 		return nil
 	}), "kedge_setting_up")
 	require.Equal(t, own, c.SetUp("new", 0, func(client.Results) error { return own }))
+	require.ErrorContains(t, c.SetUp("new", 0, func(client.Results) error { return c.SetUp("new", 0, naming("", nil)) }), "under way")
+	require.Panics(t, func() { _ = c.SetUp("new", 0, func(client.Results) error { panic(own) }) })
+	require.False(t, recalls(t, c, "new"))
 }

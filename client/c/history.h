@@ -55,6 +55,8 @@ void kedge_move_units(kedge_t *k, int (*move)(const char *path, const char *name
 int kedge_restart_outputs(kedge_t *k);
 /* For a binding that has loaded a file of code since its first set-up began. The one that is being computed is recalled only while that stays as it is. */
 void kedge_set_up_loaded(kedge_t *k, const char *path);
+/* For a binding that cannot tell which code it has loaded. The set-up that is being computed is not remembered. */
+void kedge_set_up_unsummed(kedge_t *k, const char *why);
 /* kedge_restore for a run that needs the checkpoint's bytes, and does not go back to it. Its outputs stay as they are. */
 int kedge_reread(kedge_t *k, kedge_info_t *info);
 /* The checkpoints that are kept and not lost, oldest first, for the caller to free. */

@@ -43,5 +43,6 @@ int kedge_cancel(kedge_t *k, const char *why) {
   char reason[KEDGE_ERROR_BYTES];
   snprintf(reason, sizeof reason, "%s", why && *why ? why : "the application called kedge_cancel");
   code = kdg_fail(k, KEDGE_EINVAL, "%s", reason);
+  if (kdg_is_setting_up(k)) k->fields->cancelled = true;
   return turn_of(k) ? kdg_fail_loop(k, code) : code;
 }

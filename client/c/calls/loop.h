@@ -15,6 +15,7 @@ struct fields {
   uint64_t bytes_before; /* of all regions, when the save began */
   int64_t loaded_id;     /* the checkpoint of the latest load, if that succeeded */
   int failure;           /* the first in this save or load */
+  bool cancelled;        /* the program may have left this set-up's body */
   char error[KEDGE_ERROR_BYTES];
   char stray[MAX_NAME + 1]; /* a field that was named outside any loop */
   struct items arrays;      /* the global ones of which this load's shard has blocks under other names */

@@ -22,7 +22,10 @@ static void describe_state(const kedge_t *k, unsigned flags, char state[REASON_B
 static int begin_set_up(kedge_t *k, const char *key, unsigned flags) {
   struct memos *m = k->memos;
   char state[REASON_BYTES];
-  *m->note = 0;
+  /* That is what an inner set-up with the outer one's key leads to. The outer loop would begin anew for ever. */
+  if (*k->fields->stray)
+    return kdg_fail(k, KEDGE_EINVAL, "field \"%s\" was named outside any loop; name it in a loop, and begin no set-up inside another", k->fields->stray);
+  *m->note = 0, m->key = kdg_hash(0, key), k->fields->cancelled = false;
   describe_state(k, flags, state);
   bool wanted = m->stamps.launch && m->begun < MOST_SET_UPS;
   const char *why_not = m->stamps.launch ? "a run can have 16 at most" : "that needs `kedge run`";
@@ -50,14 +53,23 @@ int kdg_end_set_up(kedge_t *k) {
   return code;
 }
 
+/* Fails the call and the outer loop, which only a call with its own key ends. */
+static int refuse_inner_set_up(kedge_t *k, const char *key) {
+  char why[KEDGE_ERROR_BYTES];
+  snprintf(why, sizeof why, "the set-up \"%.200s\" began before the loop of another had ended; let each loop of kedge_setting_up finish, with one key", key);
+  kdg_fail_loop(k, kdg_fail(k, KEDGE_EINVAL, "%s", why));
+  return kdg_fail(k, KEDGE_EINVAL, "%s", why);
+}
+
 int kedge_setting_up(kedge_t *k, const char *key, unsigned flags, int *result) {
   int code = kdg_have_fields(k);
   bool ending = !code && kdg_is_setting_up(k);
-  if (ending) code = kdg_end_set_up(k);
+  if (!key) key = "";
+  if (ending) code = k->fields->cancelled || k->memos->key == kdg_hash(0, key) ? kdg_end_set_up(k) : refuse_inner_set_up(k, key);
   if (!code && !ending) code = kdg_check_no_loop(k, "kedge_setting_up");
   if (!code && (flags & ~(unsigned)KEDGE_ANY_STEP)) code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_ANY_STEP or 0", flags);
   if (!code && !ending) code = begin_memos(k);
-  if (!code && !ending) code = begin_set_up(k, key ? key : "", flags);
+  if (!code && !ending) code = begin_set_up(k, key, flags);
   bool looping = !code && !ending;
   if (result) *result = looping ? KEDGE_EINVAL : code; /* for a program that leaves the loop */
   return looping;

@@ -1,5 +1,5 @@
 /* The code that a set-up comes of. What is loaded when the first one begins is summed. A relaunch that recalls never loads
- * what came later, so a memo lists those files, and they must not have changed. */
+ * what came later, so a memo lists those files, and they must not have changed. What a set-up has closed again cannot be listed. */
 #include "memo.h"
 
 #include <elf.h>
@@ -67,12 +67,21 @@ bool kdg_mark_code(const char *path, struct file_mark *mark) {
   return true;
 }
 
+/* A file that is moved into place keeps the time of its contents. */
+static bool is_older(const char *path, const struct timespec *than) {
+  struct stat file;
+  return !stat(path, &file) && file.st_ctim.tv_sec * SECOND + file.st_ctim.tv_nsec < than->tv_sec * SECOND + than->tv_nsec;
+}
+
+void kedge_set_up_unsummed(kedge_t *k, const char *why) {
+  if (k && k->memos && k->memos->draft.buffer) kdg_give_draft_up(k, why);
+}
+
 void kedge_set_up_loaded(kedge_t *k, const char *path) {
   if (!k || !k->memos || !k->memos->draft.buffer) return;
   struct file_mark mark;
-  const struct timespec *since = &k->memos->code.since;
   /* What was loaded may be an earlier version than the one that is there now. */
-  if (kdg_mark_code(path, &mark) && mark.mtime_ns < since->tv_sec * SECOND + since->tv_nsec) {
+  if (kdg_mark_code(path, &mark) && is_older(path, &k->memos->code.since)) {
     kdg_draft_field(k, "", path, &(struct strided){.first = (char *)&mark, .bytes = sizeof mark, .run = sizeof mark});
     return;
   }
@@ -88,4 +97,19 @@ static int list_object(struct dl_phdr_info *object, size_t size, void *handle) {
   return 0;
 }
 
-void kdg_list_later_code(kedge_t *k) { dl_iterate_phdr(list_object, k); }
+static int read_unloads(struct dl_phdr_info *object, size_t size, void *count) {
+  (void)size;
+  *(uint64_t *)count = object->dlpi_subs;
+  return 1;
+}
+
+uint64_t kdg_count_unloads(void) {
+  uint64_t count = 0;
+  dl_iterate_phdr(read_unloads, &count);
+  return count;
+}
+
+void kdg_list_later_code(kedge_t *k) {
+  if (kdg_count_unloads() == k->memos->draft.unloads) dl_iterate_phdr(list_object, k);
+  else kdg_give_draft_up(k, "it has closed a library, so a change of that could not be noticed; leave it open, or use it before the loop");
+}

@@ -12,11 +12,11 @@ void kdg_give_draft_up(kedge_t *k, const char *why) {
 
 static void find_room(kedge_t *k, uint64_t bytes) {
   struct draft *d = &k->memos->draft;
-  if (bytes <= d->room) return;
+  if (!kdg_fits_file_limit(bytes)) kdg_give_draft_up(k, "it is over the limit of ulimit -f");
+  if (d->given_up || bytes <= d->room) return;
   d->room = bytes + kdg_min(bytes / 8, MOST_ROOM_AHEAD);
   kdg_close(&d->fd);
-  if (!kdg_fits_file_limit(bytes)) kdg_give_draft_up(k, "it is over the limit of ulimit -f");
-  else if (kdg_ask(k, &(struct message){.kind = MEMO, .arg = {MEMO_GROW, d->room}}, &d->fd, NEVER)) kdg_give_draft_up(k, k->error);
+  if (kdg_ask(k, &(struct message){.kind = MEMO, .arg = {MEMO_GROW, d->room}}, &d->fd, NEVER)) kdg_give_draft_up(k, k->error);
 }
 
 static void empty_buffer(kedge_t *k) {
@@ -56,7 +56,7 @@ void kdg_draft_field(kedge_t *k, const char *name, const char *text, const struc
 
 void kdg_begin_draft(kedge_t *k, const char *purpose) {
   struct draft *d = &k->memos->draft;
-  *d = (struct draft){.fd = -1, .given_up = !purpose, .sum = kdg_begin_sum(0)};
+  *d = (struct draft){.fd = -1, .given_up = !purpose, .sum = kdg_begin_sum(0), .unloads = kdg_count_unloads()};
   if (!purpose) return;
   if (!(d->buffer = malloc(DRAFT_BUFFER + sizeof(struct memo_end)))) kdg_give_draft_up(k, strerror(errno));
   struct strided memory = plain_bytes(purpose, strlen(purpose) + 1);

@@ -15,12 +15,13 @@ struct stamps {
 
 /* A memo that is being written. Once it is given up, its fields are only listed. */
 struct draft {
-  int fd; /* -1 until there is room, and once it is given up */
+  int fd; /* -1 until there is room */
   bool given_up;
   uint64_t bytes, room; /* written, and granted by the agent */
   size_t waiting;       /* in the buffer */
   char *buffer;
   struct lanes sum;
+  uint64_t unloads; /* of libraries, before it began */
 };
 
 /* A memo that has been verified. */
@@ -48,7 +49,8 @@ struct memos {
   bool computed;     /* one of them was */
   bool barred;       /* the last that was could not be remembered, whatever the room */
   uint64_t maker;    /* the launch that computed the last of them */
-  struct items list; /* the fields of the one that is under way */
+  uint64_t key;      /* the hash of that of the one that is under way */
+  struct items list; /* and its fields */
   struct draft draft;
   struct recalled recalled;
   char note[KEDGE_ERROR_BYTES]; /* why it is not remembered, or else why it was not recalled */
@@ -72,6 +74,7 @@ char *kdg_purpose(kedge_t *k, const char *key, const char *state, const char **w
 
 /* code.c */
 void kdg_sum_code(kedge_t *k);
+uint64_t kdg_count_unloads(void);
 void kdg_list_later_code(kedge_t *k); /* in the draft */
 bool kdg_mark_code(const char *path, struct file_mark *mark);
 

@@ -99,8 +99,8 @@ def library() -> ctypes.CDLL:
     lib.kedge_save_packed.argtypes = (handle, c_int64, c_uint, POINTER(Packed), c_int64)
     lib.kedge_loading.argtypes = (handle, POINTER(Info), POINTER(c_int))
     lib.kedge_setting_up.argtypes = (handle, c_char_p, c_uint, POINTER(c_int))
-    lib.kedge_set_up_loaded.argtypes = (handle, c_char_p)
-    lib.kedge_set_up_loaded.restype = None
+    for call in lib.kedge_set_up_loaded, lib.kedge_set_up_unsummed:
+        call.argtypes, call.restype = (handle, c_char_p), None
     lib.kedge_is_loading.argtypes = (handle,)
     lib.kedge_packed_fields.argtypes = (handle, POINTER(Packed))
     lib.kedge_cancel.argtypes = (handle, c_char_p)

@@ -5,9 +5,14 @@ from __future__ import annotations
 import ctypes
 import hashlib
 import os
+import re
+import stat
 import sys
+import time
+import zipimport
 from collections.abc import Callable, Mapping
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
 from . import _core, _fields
@@ -22,9 +27,9 @@ class SetUps:
 
     def __init__(self, handle: Handle) -> None:
         self._handle, self._lib = handle, _core.library()
-        self._under_way = False  # the core would take an inner set-up for the outer one's end
+        self._under_way = False  # the core would take an inner set-up with the same key for the outer one's end
         self._summed: set[str] | None = None  # the modules that were loaded when the first one began
-        self._sum = ""
+        self._sum, self._why_unsummed = "", ""
 
     def run(self, key: str, compute: Callable[[], Mapping[str, object]], flags: int) -> dict[str, Any]:
         handle, lib, code = self._handle, self._lib, ctypes.c_int()
@@ -34,7 +39,10 @@ class SetUps:
             raise InvalidError("a set-up is under way; begin the next one after it has returned")
         if self._summed is None:
             self._summed = _own_modules()
-            self._sum = _sum_of(self._summed)
+            try:
+                self._sum = _sum_of(self._summed)
+            except _UnsummedError as error:  # no memo has the empty sum
+                self._why_unsummed = str(error)
         whole_key = _core.text(f"{self._sum} {key}")
         if not lib.kedge_setting_up(handle, whole_key, flags, code):
             handle.check(code.value)
@@ -57,6 +65,8 @@ class SetUps:
     def _remember(self, values: Mapping[str, object], summed: set[str]) -> dict[str, Any]:
         if isinstance(values, Mapping) and any(isinstance(value, (Block, Same)) for value in values.values()):
             raise InvalidError("a set-up serves only the same ranks; give its values without Block or Same")
+        if self._why_unsummed:
+            self._lib.kedge_set_up_unsummed(self._handle, _core.reason(self._why_unsummed))
         fields = _fields.of_state(values)
         self._handle.check(self._lib.kedge_packed_fields(self._handle, fields.pack()))
         for file in sorted(_own_modules() - summed):
@@ -64,21 +74,53 @@ class SetUps:
         return dict(values)
 
 
+class _UnsummedError(Exception):
+    """Nothing shows which code a module was loaded from."""
+
+
 def _own_modules() -> set[str]:
+    """Returns their files, or the archives that hold them."""
     if "KEDGE_MEMO" not in os.environ:  # nothing is remembered
         return set()
-    installed = tuple(os.path.join(prefix, "lib") for prefix in (sys.prefix, sys.base_prefix))
-    modules = (m for m in list(sys.modules.values()) if type(m) is type(sys))  # a look would load a lazy one
-    files = {str(vars(module).get("__file__")) for module in modules}
-    own = {file for file in files if file.endswith(".py") and not file.startswith(installed)}
-    return own | {str(getattr(sys.modules.get("__main__"), "__file__", ""))}
+    prefixes = "|".join(re.escape(prefix.rstrip("/")) for prefix in (sys.prefix, sys.base_prefix))
+    installed = re.compile(rf"({prefixes})/lib(64)?/python\d[^/]*/")
+    files = set()
+    for name, module in list(sys.modules.items()):
+        if not issubclass(type(module), ModuleType):
+            continue
+        members = object.__getattribute__(module, "__dict__")  # a plain look would load a lazy one
+        file = members.get("__file__")
+        if not isinstance(file, str) or not (type(module) is ModuleType or os.path.isabs(file)):
+            continue
+        if name == "__main__" or (file.endswith((".py", ".pyc")) and not installed.match(file)):
+            loader = members.get("__loader__")
+            files.add(loader.archive if isinstance(loader, zipimport.zipimporter) else file)
+    return files
+
+
+def _process_began() -> float:
+    ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
+
+
+def _last_replaced(path: Path) -> float:
+    """A new version may have been moved there, or come with a new link or directory on the way."""
+    info = path.lstat()
+    if stat.S_ISDIR(info.st_mode) and info.st_ctime_ns == info.st_mtime_ns:  # only its entries have changed
+        return 0
+    return info.st_ctime + (info.st_ctime_ns % 10**9 == 0)  # Lustre keeps whole seconds
 
 
 def _sum_of(files: set[str]) -> str:
-    total = hashlib.sha256()
-    for file in sorted(files):
-        try:
-            total.update(hashlib.sha256(Path(file).read_bytes()).digest())
-        except OSError:  # as in an archive
-            total.update(os.fsencode(file))
+    total, paths = hashlib.sha256(), [Path(file) for file in sorted(files)]
+    try:
+        for path in paths:
+            total.update(hashlib.sha256(path.read_bytes()).digest())
+        ways = {way for path in paths for way in (path.absolute(), path.resolve())}
+        began = _process_began() if paths else 0
+        for part in ways.union(*(way.parents for way in ways)):
+            if _last_replaced(part) >= began:
+                raise _UnsummedError(f"{part} has changed since the process began, perhaps after its import")
+    except OSError as error:
+        raise _UnsummedError(f"its code cannot be read: {error}") from error
     return total.hexdigest()
