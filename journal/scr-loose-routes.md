@@ -59,7 +59,7 @@ Announcements cover only the writes that follow a route at once. A program may [
 | Have `kedge run` note the end | It knows neither the prefix nor the files, and is gone after a time limit. |
 | Note when each run began and ended | Chosen. It is one small file, whatever the number of files and checkpoints, and an edit stays one until the file's time changes. |
 
-The times are those that the file system gives the note, so no node's own clock is read. A run has ended once its process has finalized the library and exits, since some programs dump after they finalize.
+The times are those that the file system gives the note, so no node's own clock is read. A run has ended once its process has finalized the library or MPI, and exits, since some programs dump after they finalize.
 
 | The file was written | The restart |
 |---|---|
@@ -70,7 +70,7 @@ The times are those that the file system gives the note, so no node's own clock 
 | In a run, but it was moved or its mode changed after that | It asks, since a user may have prepared it meanwhile. |
 | In a run, to a checkpoint that is not the newest | It asks, since a user may edit a pin and then roll the running job back. |
 
-Lustre takes a file's time from its writer's clock. So if some of an SCR checkpoint's files seem to be from just before a run's end and others from after it, the restart asks too. The first version did not keep the user's answer, and `scr-loose-change-after-lost-node.sh` failed.
+Lustre takes a file's time from its writer's clock. So if some of an SCR checkpoint's files seem to be from just before a run's end and others from after it, the restart asks too. The first version did not keep the user's answer, and `scr-loose-change-after-lost-node.sh` failed. It also noted no end without `SCR_Finalize`, which the random histories of `test/compat` caught.
 
 **Costs.** An edit after a crash needs `KEDGE_REPLACE`. Where only whole seconds are kept, the first launch of a `kedge run` waits up to a second as it starts, and a launch that ends well does so as it exits. The note keeps the last 1,024 runs.
 

@@ -4,8 +4,8 @@
  *   LAUNCHER LAUNCH BEGAN_NS ENDED_NS VOUCHED
  *
  * The first two are the hash of the name of its `kedge run`, and the number of its launch, or 0. The times are those that the file
- * system gave the note. ENDED_NS is 0 unless the process finalized the library and then exited. VOUCHED is 1 if the user told the run
- * to take the files as they were. See journal/scr-loose-routes.md. */
+ * system gave the note. ENDED_NS is 0 unless the process finalized the library or MPI, and then exited. VOUCHED is 1 if the user told
+ * the run to take the files as they were. See journal/scr-loose-routes.md. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -91,10 +91,12 @@ static bool read_clock(int64_t *now_ns) {
   return true;
 }
 
-/* Some programs write their last dump after they have finalized the library. */
+/* Some programs write their last dump after they have finalized. A rank that exits without that may leave others writing. */
 __attribute__((destructor)) static void note_end(void) {
   static struct runs now;
-  if (note.process != getpid() || !note.finalized || access(note.path, F_OK) != 0 || !read_runs(&now) || !now.count) return;
+  int mpi_is_over = 0;
+  MPI_Finalized(&mpi_is_over);
+  if (note.process != getpid() || !(note.finalized || mpi_is_over) || access(note.path, F_OK) != 0 || !read_runs(&now) || !now.count) return;
   struct run *last = &now.at[now.count - 1];
   bool is_latest = last->began_ns == known.at[known.count - 1].began_ns;
   if (is_latest && read_clock(&last->ended_ns) && write_runs(&now)) outwait_stamp(last->ended_ns);
