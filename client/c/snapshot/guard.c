@@ -38,7 +38,7 @@ static void on_change(kedge_t *k, const struct uffd_msg *m) {
 static void wake_page(kedge_t *k, uint64_t address) { ioctl(k->copier->uffd, UFFDIO_WAKE, &(struct uffdio_range){address, kdg_page()}); }
 
 /* The kernel refuses with EAGAIN while any change of mappings is unread. So
- * success also proves that all earlier reads of the range saw the right pages.
+ * success also proves that no such change came before any earlier read of the range.
  * It wakes nobody: a woken thread would take the core before the work is done. */
 static bool set_protection(kedge_t *k, struct range r, bool on) {
   struct uffdio_writeprotect request = {{r.start, r.end - r.start}, on ? UFFDIO_WRITEPROTECT_MODE_WP : UFFDIO_WRITEPROTECT_MODE_DONTWAKE};
@@ -110,6 +110,20 @@ static bool can_lift(const struct snapshot *s, const struct span *span, uint64_t
   return r.start < r.end && !*kdg_lifted(s, span, block) && kdg_is_secure(s, span->offset + (r.start - span->address), r.end - r.start);
 }
 
+/* MADV_GUARD_INSTALL discards pages with their protection, and sends no event. */
+static bool is_still_protected(struct range r) {
+  const uint64_t write_protected = UINT64_C(1) << 57;
+  uint64_t pages[2048], all = write_protected;
+  int pagemap = open(PAGEMAP, O_RDONLY | O_CLOEXEC);
+  for (uint64_t page = r.start / kdg_page(), count; all && page < r.end / kdg_page(); page += count) {
+    count = kdg_min(r.end / kdg_page() - page, sizeof pages / sizeof *pages);
+    if (pread(pagemap, pages, count * sizeof *pages, (off_t)(page * sizeof *pages)) != (ssize_t)(count * sizeof *pages)) all = 0;
+    for (uint64_t i = 0; all && i < count; i++) all &= pages[i];
+  }
+  kdg_close(&pagemap);
+  return all;
+}
+
 /* Lifts a block and its neighbours, as far as they have been copied. */
 static void lift_around(kedge_t *k, const struct span *span, uint64_t block) {
   struct snapshot *s = &k->copier->snapshot;
@@ -117,7 +131,8 @@ static void lift_around(kedge_t *k, const struct span *span, uint64_t block) {
   uint64_t first = block, last = block;
   while (first && can_lift(s, span, first - 1)) first--;
   while (can_lift(s, span, last + 1)) last++;
-  if (!set_protection(k, (struct range){block_range(span, first).start, block_range(span, last).end}, false)) kdg_void(k, remapped);
+  struct range copied = {block_range(span, first).start, block_range(span, last).end};
+  if (!is_still_protected(copied) || !set_protection(k, copied, false)) kdg_void(k, remapped);
   else memset(kdg_lifted(s, span, first), 1, last - first + 1);
 }
 

@@ -61,7 +61,7 @@ static bool map_step(kedge_t *k, struct chores *c) {
 static bool is_written(uint64_t block) {
   const uint64_t present_and_exclusive = UINT64_C(1) << 63 | UINT64_C(1) << 56;
   uint64_t pages[BLOCK / 4096], count = BLOCK / kdg_page();
-  int pagemap = open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC);
+  int pagemap = open(PAGEMAP, O_RDONLY | O_CLOEXEC);
   bool written = pread(pagemap, pages, count * sizeof *pages, (off_t)(block / kdg_page() * sizeof *pages)) == (ssize_t)(count * sizeof *pages);
   kdg_close(&pagemap);
   for (uint64_t i = 0; written && i < count; i++) written = (pages[i] & present_and_exclusive) == present_and_exclusive;

@@ -4,6 +4,8 @@
 
 #include "snapshot.h"
 
+#define PAGEMAP "/proc/self/pagemap"
+
 /* Older than the kernels that we run on, C libraries often lack these. */
 #ifndef MADV_POPULATE_READ
 #define MADV_POPULATE_READ 22

@@ -90,6 +90,9 @@ static bool check_mapping(char *line, struct range **ranges, size_t *count, char
  * or file can change. The caller frees the list. */
 bool kdg_cow_is_safe(struct range **private_memory, size_t *count, char why[REASON_BYTES]) {
   if (!check_descriptors(why) || !check_pins(why)) return false;
+  int pagemap = open(PAGEMAP, O_RDONLY | O_CLOEXEC);
+  if (pagemap < 0) return unreadable(why, PAGEMAP);
+  kdg_close(&pagemap);
   FILE *maps = fopen("/proc/self/maps", "re");
   if (!maps) return unreadable(why, "/proc/self/maps");
   char *line = NULL;

@@ -1,0 +1,11 @@
+# Guard pages give a copy-on-write checkpoint zeros
+
+Script: `test/privileged/bindings/cow-misses-guard-pages.sh`. A model found it, as a tester.
+
+**How it shows.** Before the copy has finished, a part of a region gets `MADV_GUARD_INSTALL` and then `MADV_GUARD_REMOVE`, as from a pool that guards free memory. The checkpoint is saved, and a restore gives zeros there, with no error.
+
+**Cause.** Kedge relied on the userfaultfd's event for each discard. That call, of Linux 6.13, drops pages and their write protection, and sends none.
+
+**Fix.** Before it lifts the protection of what has been copied, Kedge reads in `/proc/self/pagemap` that every page still has it. Otherwise the checkpoint is skipped, as after any other discard. A process that cannot read that file makes plain copies.
+
+**Cost.** Eight bytes are read for each page, once a checkpoint, by the thread that lifts it.
