@@ -151,6 +151,7 @@ func (k *Rank) vote(verified bool) {
 		next.Verified++
 	}
 	s.votes[k.of], k.offered = next, pb.MemoKey{}
+	s.keepRefusals()
 	s.Notify()
 }
 

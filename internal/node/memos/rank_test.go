@@ -61,6 +61,23 @@ func TestARankOfAnEarlierLaunchOnlyVotesAgainst(t *testing.T) {
 	require.EqualValues(t, 11, report.Votes[0].Of.Launch)
 }
 
+func TestAVerdictToComputeOutlivesItsLeader(t *testing.T) {
+	for _, votesFirst := range []bool{true, false} {
+		s := newShelf(t)
+		k := s.Seat(snapshot.Hello{Run: "second", Size: 2})
+		k.enter(snapshot.SetUp{Launch: 11, Floor: 10})
+		if votesFirst {
+			k.vote(true)
+		}
+		s.Orders = &pb.Orders{Memos: &pb.MemoOrders{Floor: 10, Verdicts: []*pb.MemoVerdict{{Of: k.of.Set()}}}}
+		if s.Obey(); !votesFirst {
+			k.vote(true)
+		}
+		s.Orders = &pb.Orders{}
+		require.True(t, reportOf(s).Votes[0].Lacking)
+	}
+}
+
 // A rehearsal reports the first reason that does not point to another rank.
 func TestARankWhoseMemoWentWithAnothersRefusalSaysSo(t *testing.T) {
 	s := newShelf(t)

@@ -106,7 +106,19 @@ func (s *Shelf) Obey() {
 	}
 	s.raiseFloor(orders.Floor)
 	s.dropIf(s.isObsolete)
+	s.keepRefusals()
 	s.startFetches()
+}
+
+// keepRefusals turns this node's votes against each set-up that the leader has said to compute. That leader may have
+// given up waiting for the other ranks, and the next one must not come to another verdict.
+func (s *Shelf) keepRefusals() {
+	for _, verdict := range s.Orders.Memos.GetVerdicts() {
+		if old := s.votes[verdict.Of.Key()]; old != nil && !old.Lacking && !verdict.Recalled {
+			s.votes[verdict.Of.Key()] = &pb.MemoVote{Of: old.Of, Set: old.Set, Verified: old.Verified, Lacking: true}
+			s.Notify()
+		}
+	}
 }
 
 // Report adds the memos, unless the job has never had any. The caller holds the board's lock.

@@ -1,11 +1,11 @@
 // Package recall is the leader's part in remembered set-ups. All ranks recall theirs from one set, or none does.
 //
 // The catalog knows nothing of them. All that the leader says follows from the nodes' reports, so a new leader says the same.
+// The one exception is in votes.go.
 package recall
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -31,11 +31,16 @@ type Recaller struct {
 	placed       time.Time
 	sets         []*wholeSet
 	announced    []pb.MemoKey // as being in two domains
+	ballots      map[pb.MemoKey]*ballot
+	launched     time.Time     // when the latest launch began to set up
+	took         time.Duration // from then until a launch that computed had its first set whole
+	timed        uint64        // that launch
 }
 
 // notes is what is kept about one node.
 type notes struct {
 	report  *pb.MemoReport // its last, even while it is down
+	heard   bool           // by this leader, if only that it has nothing to report
 	fetches []*pb.MemoFetch
 	partner *fleet.Node
 }
@@ -44,15 +49,19 @@ func notesOf(n *fleet.Node) *notes { return fleet.Notes[notes](n) }
 
 // New returns the Recaller of a new leader.
 func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles) *Recaller {
-	return &Recaller{term: tm, fleet: fl, roles: ro}
+	return &Recaller{term: tm, fleet: fl, roles: ro, ballots: map[pb.MemoKey]*ballot{}}
 }
 
 // Take takes in a node's report.
 func (re *Recaller) Take(n *fleet.Node, report *pb.MemoReport) {
-	old := notesOf(n).report
-	if proto.Equal(old, report) {
+	old, heard := notesOf(n).report, notesOf(n).heard
+	if notesOf(n).heard = true; proto.Equal(old, report) {
 		return
 	}
+	if report.GetLaunch() > re.launch {
+		re.launched = re.term.Now()
+	}
+	re.noteVotes(old, report, heard)
 	notesOf(n).report, re.voted = report, true
 	re.moved = re.moved || !sameLists(old.GetHoldings(), report.GetHoldings()) || !sameLists(old.GetWanted(), report.GetWanted())
 	re.launch = max(re.launch, report.GetLaunch())
@@ -95,12 +104,13 @@ func (re *Recaller) Step() {
 	}
 	partial := !re.fleet.Gathered()
 	re.moved = re.moved || re.placed != re.roles.Placed() || partial != re.orders.GetPartial()
-	if !re.moved && !re.voted {
+	if re.closeStillVotes(); !re.moved && !re.voted {
 		return
 	}
 	re.checkOneRun()
 	if re.moved {
 		re.sets = re.wholeSets()
+		re.timeSetUp()
 		re.planFetches()
 		re.announce()
 	}
@@ -142,26 +152,4 @@ func (re *Recaller) checkOneRun() {
 			first = r.Run
 		}
 	}
-}
-
-// verdicts counts the votes, even of nodes that have since gone down. A node lists only those since its latest launch began.
-func (re *Recaller) verdicts() (verdicts []*pb.MemoVerdict) {
-	totals := map[pb.MemoKey]*pb.MemoVote{}
-	for _, n := range re.fleet.All() {
-		for _, vote := range notesOf(n).report.GetVotes() {
-			of := vote.Of.Key()
-			if totals[of] == nil {
-				totals[of] = &pb.MemoVote{Set: vote.Set}
-			}
-			total := totals[of]
-			total.Verified += vote.Verified
-			total.Lacking = total.Lacking || vote.Lacking || vote.Set.Key() != total.Set.Key()
-		}
-	}
-	for _, of := range slices.SortedFunc(maps.Keys(totals), pb.MemoKey.Compare) {
-		if total := totals[of]; total.Lacking || total.Verified >= of.Size {
-			verdicts = append(verdicts, &pb.MemoVerdict{Of: of.Set(), Recalled: !total.Lacking})
-		}
-	}
-	return verdicts
 }

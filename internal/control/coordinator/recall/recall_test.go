@@ -183,6 +183,32 @@ func TestAllLeadersGiveOneVerdict(t *testing.T) {
 	}
 }
 
+func TestAVoteThatStandsStillEndsInCompute(t *testing.T) {
+	of := &pb.MemoSet{Launch: 12, Run: 1, Size: 2}
+	voted := &pb.MemoReport{Floor: 10, Launch: 12, Run: 1, Votes: []*pb.MemoVote{{Of: of, Set: &pb.MemoSet{Launch: 10}, Verified: 1}}}
+	verdictsAfter := func(l *leader, wait time.Duration) []*pb.MemoVerdict {
+		for range wait / time.Second {
+			l.step()
+		}
+		return l.Orders().Verdicts
+	}
+
+	l := newLeader(2, 1)
+	l.Take(l.nodes[0], voted)
+	require.Empty(t, verdictsAfter(l, mostPatience), "an earlier leader may have had both votes")
+
+	l = newLeader(2, 1)
+	l.Take(l.nodes[0], nil)
+	l.Take(l.nodes[0], voted)
+	l.Take(l.nodes[1], &pb.MemoReport{Floor: 10, Launch: 12, Run: 1, Wanted: block(1, 1)})
+	require.Empty(t, verdictsAfter(l, mostPatience), "the other rank is fetching its memo")
+	l.Take(l.nodes[1], &pb.MemoReport{Floor: 10, Launch: 12, Run: 1})
+	require.Empty(t, verdictsAfter(l, leastPatience))
+	require.False(t, verdictsAfter(l, time.Second)[0].Recalled)
+	l.Take(l.nodes[1], voted)
+	require.False(t, verdictsAfter(l, time.Second)[0].Recalled, "the late vote changes nothing")
+}
+
 // BenchmarkStep is what one report costs the leader, with 128 ranks on each node.
 func BenchmarkStep(b *testing.B) {
 	for _, nodes := range []int{2048, 8192} {
