@@ -62,6 +62,7 @@ func (c *chain) superviseKeepers(a *allocation, stored *pb.Ledger) bool {
 		checkKeepersTakeOver(c, a, stored)
 		k.holds, k.wakes = w.now, w.now.Add(time.Duration(w.rand.IntN(2)*w.rand.IntN(6))*time.Second)
 		c.kept++
+		loseKeepersRow(c, a)
 	}
 	orphaned := a.stage == offering && !holds && !slices.ContainsFunc(c.allocations, func(other *allocation) bool { return other.name == a.from })
 	switch {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,6 +31,19 @@ func checkKeepersRows(c *chain, keepers *allocation) {
 	for _, from := range c.allocations {
 		if from.name == keepers.from && c.calm && rowsOf(c.nodesOf(from)) > 1 && rowsOf(c.nodesOf(keepers)) < 2 {
 			c.w.violate("a job in two rows has gone to %s, which is in one", keepers.name)
+		}
+	}
+}
+
+// loseKeepersRow takes a keeper that is alone in its row away, just as they get the job. The others may be in two racks.
+func loseKeepersRow(c *chain, keepers *allocation) {
+	w, nodes := c.w, c.nodesOf(keepers)
+	for _, n := range nodes {
+		alone := !slices.ContainsFunc(nodes, func(m *node) bool { return m != n && m.row == n.row })
+		if alone && len(nodes) > 2 && !c.calm && !c.quiet {
+			cutPower(w, n)
+			w.excuse()
+			w.undo = append(w.undo, timed{w.now.Add(20 * time.Second), func() { w.start(n) }})
 		}
 	}
 }
