@@ -35,8 +35,8 @@ type Job struct {
 
 	mu     sync.Mutex
 	groups map[proc.ID]bool // process groups that may have members
-	unread []*os.File   // the ropes for AwaitShells
-	killed []int        // that orphans has yet to hear of
+	unread []*os.File       // the ropes for AwaitShells
+	killed []int            // that orphans has yet to hear of
 }
 
 // Options say how a job's processes end.
