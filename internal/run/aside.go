@@ -73,11 +73,12 @@ func (r *runner) reportEnd(ctx context.Context, result Result, err error) {
 	r.starting.makeWay()
 	ctx = context.WithoutCancel(ctx)
 	signals := r.signalsSoFar()
+	requeued := r.Requeue && result.Requeue
 	asked := result.Halted || len(signals) > 0 && isRequest(signals[0])
 	movedOn := result.Keepers == "" && (result.Ousted || result.Elsewhere || result.Heir != "")
-	goesOn := r.Requeue && result.Requeue || r.TakeOver && result.Keepers == "" || r.chain.isFollowed() // in the next allocation, or in the one that has the job
+	goesOn := requeued || r.TakeOver && !r.launched && result.Keepers == "" || r.chain.isFollowed() // in the next allocation, or in the one that has the job
 	stranded := r.Requeue && result.Outcome == Stopped && !result.Requeue && !asked && !movedOn && !r.chain.isFollowed()
-	end := ending{Result: result, err: err, launched: r.launched, asked: asked, goesOn: goesOn || movedOn, stranded: stranded}
+	end := ending{Result: result, err: err, launched: r.launched, asked: asked, queued: requeued || r.chain.isFollowed(), goesOn: goesOn || movedOn, stranded: stranded}
 	if e := end.event(); e.Kind != "" {
 		r.hook.Send(e)
 	}

@@ -2,6 +2,7 @@ package run
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ type chain struct {
 	heir     bool          // it is to take the job over, and has yet to
 	hasTurn  bool          // it has had it, even if that has passed on since
 	stocked  bool          // --successors have been submitted
+	gotOn    bool          // it has saved a later step
 	followed bool          // some are known to wait, at the end
 	deferral time.Duration // for which it is to stay in the queue
 	behind   turns.Member  // whose turn it was then
@@ -43,6 +45,9 @@ const wasCancelled = " was cancelled, or stopped by a signal"
 
 // maxSuccessors keeps a slip of the finger from flooding the queue.
 const maxSuccessors = 100
+
+// mostBarren allocations in a row with no later step end a chain. One may have had a start that hung.
+const mostBarren = 2
 
 // checkChange refuses ways to change allocation that do not go together.
 func (c *Config) checkChange() error {
@@ -131,14 +136,19 @@ func (c *chain) heed(ctx context.Context, d supervisor.Decision, h supervisor.Hi
 	if d.Dismiss {
 		c.later(func() { c.takeBack(ctx) })
 	}
+	c.gotOn = c.gotOn || h.Launches > 0 && facts.Progressed(h.Before, h.Last)
 	if d.Summon {
-		end := c.runner.site.limit.End()
+		end, gotOn := c.runner.site.limit.End(), c.gotOn
+		c.stocked = true
 		c.later(func() {
-			c.note(ctx, func(s *turns.State) {
-				if s.Phase == turns.Running {
+			isLast := func(s *turns.State) bool { return !gotOn && s.Barren+1 >= mostBarren }
+			if s := c.note(ctx, func(s *turns.State) {
+				if s.Phase == turns.Running && !isLast(s) {
 					s.Phase, s.Holder.End = turns.Calling, end
 				}
-			})
+			}); !isLast(&s) {
+				c.stock(ctx, max(c.runner.Successors, 1))
+			}
 		})
 	}
 	if d.CallKeepers > 0 {
@@ -148,10 +158,9 @@ func (c *chain) heed(ctx context.Context, d supervisor.Decision, h supervisor.Hi
 		c.later(func() { c.offered = true })
 		c.noteStop(ctx, *h.Parting)
 	}
-	early := !c.stocked && c.runner.Successors > 0 && h.Launches > 0 && facts.Progressed(h.Before, h.Last)
-	if d.Summon || early {
+	if !c.stocked && c.runner.Successors > 0 && c.gotOn {
 		c.stocked = true
-		c.later(func() { c.stock(ctx, max(c.runner.Successors, 1)) })
+		c.later(func() { c.stock(ctx, c.runner.Successors) })
 	}
 }
 
@@ -206,8 +215,8 @@ func (c *chain) takeBack(ctx context.Context) {
 func (c *chain) heedSignals(ctx context.Context) {
 	for heeded := 0; rpc.Sleep(c.acting, waits.LookEvery); {
 		signals := c.runner.signalsSoFar()
-		if slices.ContainsFunc(signals[heeded:], isRequest) {
-			if at, asked := slurm.EndedByPerson(c.acting, patience(&c.runner.Config, nil), *c.runner.signalled.Load()); asked {
+		if i := slices.IndexFunc(signals[heeded:], isRequest); i >= 0 {
+			if at, asked := slurm.EndedByPerson(c.acting, patience(&c.runner.Config, nil), signals[heeded+i], *c.runner.signalled.Load()); asked {
 				c.close(ctx, c.own.Allocation+wasCancelled, at)
 				return
 			}
@@ -277,9 +286,11 @@ func (c *chain) end(ctx context.Context, result Result, err error) {
 	r := c.runner
 	failed := err != nil && r.launched && result.Outcome != Stopped
 	at, asked := time.Now(), false
-	if !result.Requeue && slices.ContainsFunc(r.signalsSoFar(), isRequest) {
-		at, asked = slurm.EndedByPerson(ctx, patience(&r.Config, r.emit), *r.signalled.Load())
+	signals := r.signalsSoFar()
+	if i := slices.IndexFunc(signals, isRequest); i >= 0 && !result.Requeue {
+		at, asked = slurm.EndedByPerson(ctx, patience(&r.Config, r.emit), signals[i], *r.signalled.Load())
 	}
+	barren := c.countBarren(ctx, result)
 	switch {
 	case result.Heir != "":
 		c.note(ctx, func(s *turns.State) {
@@ -296,6 +307,8 @@ func (c *chain) end(ctx context.Context, result Result, err error) {
 		c.close(ctx, "the job has finished in "+c.own.Allocation, time.Now())
 	case err == nil && result.Outcome == GaveUp, failed && len(r.signalsSoFar()) == 0:
 		c.close(ctx, "the job has given up in "+c.own.Allocation, time.Now())
+	case barren >= mostBarren:
+		c.close(ctx, fmt.Sprint(barren, " allocations in a row have saved no later step, the last being ", c.own.Allocation), time.Now())
 	default: // the next may have better nodes, or more time
 		s := c.note(ctx, func(s *turns.State) {
 			if s.Phase != turns.Over {
@@ -314,6 +327,26 @@ func (c *chain) end(ctx context.Context, result Result, err error) {
 			c.followed = len(waiting) > 0 && unknown == nil
 		}
 	}
+}
+
+// countBarren returns how many allocations in a row have now saved no later step. An heir may have the turn already.
+func (c *chain) countBarren(ctx context.Context, result Result) int {
+	barren := result.IsBarren() || result.Heir != "" && !c.gotOn
+	if !barren && !c.gotOn && !result.Requeue {
+		return 0
+	}
+	count := -1 // a change may be tried again after it has taken effect
+	c.noteAnyway(ctx, func(s *turns.State) {
+		if count < 0 {
+			if count = 0; barren {
+				count = s.Barren + 1
+			}
+		}
+		if s.Phase != turns.Over {
+			s.Barren = count
+		}
+	})
+	return count
 }
 
 func (c *chain) cancel(ctx context.Context, ids []string) {

@@ -56,7 +56,9 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 	r.lookForHalt(ctx, &result)
 	if !result.Ousted && !errors.Is(context.Cause(ctx), errReplaced) && (h.Launches > 0 || r.waited || h.Last.GetFork() != "") {
 		last := lastPost(result, err, r.last, s)
-		if last.state == jobstate.Finished && r.verb == "import" {
+		if last.state == jobstate.GaveUp && r.Requeue && result.Requeue {
+			last.state, last.reason = jobstate.Stopped, result.Reason+", and "+last.reason
+		} else if last.state == jobstate.Finished && r.verb == "import" {
 			last.state, last.reason = jobstate.Stopped, "a checkpoint was imported"
 		}
 		r.starting.makeWay()
@@ -74,7 +76,7 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 	defer cancel()
 	r.starved = result.Starved
 	if r.Requeue && result.Outcome == Stopped && !result.Requeue && !result.Halted && len(r.signalsSoFar()) > 0 {
-		result.Requeue = slurm.WasPreemptedAtOnce(ctx)
+		result.Requeue = slurm.IsNoCancel(ctx, r.signalsSoFar()[0])
 	}
 	if r.Requeue && result.Requeue {
 		go r.requeueAtTerm(ctx, *result)

@@ -39,6 +39,7 @@ type ending struct {
 	err      error
 	launched bool
 	asked    bool // by a halt or a signal
+	queued   bool // its next allocation is in the queue, or about to be
 	goesOn   bool // in the next allocation, or in one that has the job
 	stranded bool // it was to be requeued, and is not
 }
@@ -52,7 +53,7 @@ func (e ending) event() notify.Event {
 	if e.err != nil {
 		told.Text = e.err.Error()
 	}
-	erred := e.err != nil && (e.launched || !e.asked)
+	erred := e.err != nil && !e.queued && (e.launched || !e.asked)
 	gaveUp := e.Outcome == GaveUp && (e.Keepers != "" || !e.Ousted && !e.Elsewhere)
 	unwanted := e.Outcome == Stopped && !e.asked && !e.goesOn
 	switch stuck := unwanted && (e.Starved || e.stranded || !e.launched); {

@@ -56,14 +56,16 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 		return nil, s, errcode.New(errcode.Invalid, "kedge run was started once for each task; put it before srun, as in: kedge run -- srun ./model")
 	}
 	a = new(Allocation)
-	if a.job, err = ThisJob(); err != nil {
-		return nil, s, err
+	usable, err := a.divide(r)
+	// A script's own steps may be in blocks too.
+	if err == nil && (slices.ContainsFunc(a.parts, isInBlocks) || r.Launcher == mpi.Script && (r.Watched || mpi.Srun.InBlocks(ranksOf(a.parts)))) {
+		if a.job.learnOrder(ctx) {
+			usable, err = a.divide(r)
+		} else {
+			r.Emit(supervisor.Event{Kind: "slurm", Text: "srun has not shown in which order it deals ranks to the nodes, so Kedge goes by SLURM_JOB_NODELIST"})
+		}
 	}
-	usable, err := a.job.narrow(r.Hosts, r.Member)
 	if err != nil {
-		return nil, s, err
-	}
-	if a.parts, err = divideJob(usable, r); err != nil {
 		return nil, s, err
 	}
 	if a.turn, err = askTurn(ctx, r.Patience, r.Watched); err != nil {
@@ -97,6 +99,18 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 	}
 	a.unguard = a.guard(r, a.job.hosts())
 	return a, s, nil
+}
+
+// divide returns the nodes that the command may use.
+func (a *Allocation) divide(r Request) (usable Job, err error) {
+	if a.job, err = ThisJob(); err != nil {
+		return nil, err
+	}
+	if usable, err = a.job.narrow(r.Hosts, r.Member); err != nil {
+		return nil, err
+	}
+	a.parts, err = divideJob(usable, r)
+	return usable, err
 }
 
 // Close releases the guards and the sigwatch, has the caller stop its own steps, and cancels what is left.

@@ -37,8 +37,10 @@ func ThisJob() (Job, error) {
 		} else if len(hosts) == 0 {
 			return nil, errcode.New(errcode.Invalid, "SLURM_JOB_ID is set, but SLURM_JOB_NODELIST%s is not; run this in sbatch or salloc, or unset it", suffix)
 		}
+		cpus := cpusOf(hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE"+suffix))
+		inSlurmsOrder(hosts)
 		job[i] = component{id: os.Getenv("SLURM_JOB_ID" + suffix), hosts: hosts, tasks: envInt("SLURM_NTASKS" + suffix), perNode: envInt("SLURM_NTASKS_PER_NODE" + suffix)}
-		job[i].mostTasks, job[i].cpus = job[i].tasks, cpusOf(hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE"+suffix))
+		job[i].mostTasks, job[i].cpus = job[i].tasks, cpus
 	}
 	return job, nil
 }
@@ -124,14 +126,16 @@ var ownSteps = []string{"kedge-agent", "kedge-guard", "kedge-lookout", "kedge-pr
 
 // ownOptions follow the name of each of Kedge's steps. They tell it from a user's, which may have any name.
 var ownOptions = []string{"--overlap", "--whole", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--network=no_vni",
-	"--cpu-bind=none", "--export=ALL", "--input=all", "--quiet"}
+	"--cpu-bind=none", "--export=ALL", "--input=all"}
+
+const quiet = "--quiet"
 
 // OwnSrun prepares a step of Kedge's, with a task on each of some hosts of one component. It
 // shares its resources with the job's steps, and outlives them and any node. On
 // Slingshot it takes no virtual network: a node has few, and TCP needs none.
 func (job Job) OwnSrun(ctx context.Context, name string, hosts []string, args ...string) *exec.Cmd {
 	n := strconv.Itoa(len(hosts))
-	options := slices.Concat([]string{"--job-name=" + name}, ownOptions, []string{"--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1"})
+	options := slices.Concat([]string{"--job-name=" + name}, ownOptions, []string{quiet, "--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1"})
 	component := componentOf(job)[hosts[0]]
 	if len(hosts) == 1 || len(hosts) < len(job[component].hosts) {
 		options = append(options, "--nodelist="+topology.Fold(hosts))

@@ -42,7 +42,10 @@ func EndOf(ctx context.Context, p Patience, allocation string) (turns.Fate, time
 	}
 	job, _ := standingIn(listing, id) // its nodes do not matter
 	if !job.listed && hasAccounting(siteSettings()) {
-		record, _ := Patience{Limit: waits.SlurmEvery}.output(ctx, "sacct", "--noheader", "--parsable2", "--allocations", "--format=JobIDRaw,State,End", "--jobs="+id)
+		// Slurm's database is not its controller: the job holds its nodes while that is away, and a site may bar them from it for good.
+		limited, cancel := context.WithTimeout(ctx, min(p.Limit, waits.CommandTimeout))
+		defer cancel()
+		record, _ := Patience{Limit: waits.SlurmEvery, Emit: p.Emit}.output(limited, "sacct", "--noheader", "--parsable2", "--allocations", "--format=JobIDRaw,State,End", "--jobs="+id)
 		for line := range strings.Lines(record) {
 			if fields := strings.Split(strings.TrimSpace(line), "|"); len(fields) == 3 && fields[0] == id && unixOf(fields[2]) > 0 {
 				state, _, _ := strings.Cut(fields[1], " ") // as in "CANCELLED by 1000"
@@ -73,7 +76,7 @@ func (s standing) fate(restarts int) turns.Fate {
 
 // EndedByPerson reports whether a signal that came at some time is known to be a person's wish that this job end, and when that was given.
 // It is not if Slurm has requeued or preempted the job, or its time is up.
-func EndedByPerson(ctx context.Context, p Patience, signalled time.Time) (time.Time, bool) {
+func EndedByPerson(ctx context.Context, p Patience, signal os.Signal, signalled time.Time) (time.Time, bool) {
 	ctx, cancel := context.WithTimeout(ctx, p.Limit)
 	defer cancel()
 	var job standing
@@ -85,7 +88,7 @@ func EndedByPerson(ctx context.Context, p Patience, signalled time.Time) (time.T
 	if job.ended && job.endsAt > 0 {
 		signalled = time.Unix(job.endsAt, 0)
 	}
-	return signalled, err == nil && !job.requeued && !timedOut && !inGrace && !job.preemptedAtOnce()
+	return signalled, err == nil && !job.requeued && !timedOut && !inGrace && !job.explains(signal)
 }
 
 // Waiting returns those of some jobs that are in the queue, or are on their way in or out of it.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/launch/waits"
@@ -28,6 +29,7 @@ type standing struct {
 	preemptedAt, endsAt    int64 // in Unix seconds, and 0 if Slurm gives none
 	submittedAt, startedAt int64
 	command                string // the script's path, and on older releases its arguments
+	reservation            string
 	excluded               []string
 	hosts                  []string // that this allocation still has: none once the job has been requeued
 }
@@ -95,7 +97,7 @@ func standingOf(job map[string]string) standing {
 		excluded, _ = topology.Expand(list) // it only saves time
 	}
 	return standing{
-		state: job["JobState"], reason: job["Reason"], excluded: excluded,
+		state: job["JobState"], reason: job["Reason"], reservation: strings.TrimPrefix(job["Reservation"], "(null)"), excluded: excluded,
 		submittedAt: unixOf(job["SubmitTime"]), startedAt: unixOf(job["StartTime"]),
 		listed: true, restarts: restarts, requeued: restarts > envInt("SLURM_RESTART_COUNT"),
 		running: job["JobState"] == "RUNNING", ending: ending, ended: ending && job["Reason"] != "TimeLimit",
@@ -121,12 +123,18 @@ func (s standing) preemptedAtOnce() bool {
 	return s.ending && s.preemptedAt > 0 && s.endsAt <= s.preemptedAt
 }
 
-// WasPreemptedAtOnce reports whether a preemption with no grace time is ending the job. Its signals are those of a scancel.
-func WasPreemptedAtOnce(ctx context.Context) bool {
+// explains reports whether a signal that asks for a stop is no person's. A preemption with no grace time sends those of a scancel.
+// Slurm marks a job as ending before it signals it for a cancel, so a SIGTERM in one that runs on is a daemon's, or a node's shutdown.
+func (s standing) explains(signal os.Signal) bool {
+	return s.preemptedAtOnce() || s.running && signal == syscall.SIGTERM
+}
+
+// IsNoCancel reports whether Slurm shows that.
+func IsNoCancel(ctx context.Context, signal os.Signal) bool {
 	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 	defer cancel()
 	job, _ := askStanding(ctx) // the drain cannot wait for an answer
-	return job.preemptedAtOnce()
+	return job.explains(signal)
 }
 
 // WasRequeued reports whether Slurm says that the job has gone on to another allocation.

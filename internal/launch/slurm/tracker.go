@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
@@ -17,10 +18,11 @@ import (
 // Tracker follows what can change of a Slurm job that runs: its end, which an administrator or a preemption can move, and
 // the nodes that Slurm gives up. It asks once a minute, however many are lost. A nil one has no end, and loses no node.
 type Tracker struct {
-	unix    atomic.Int64 // 0: no limit
-	granted atomic.Int64 // the same, as last read while the job ran; afterwards Slurm gives the time at which it was ended
-	stale   chan struct{}
-	hosts   []string // that the job began with
+	unix     atomic.Int64 // 0: no limit
+	granted  atomic.Int64 // the same, as last read while the job ran; afterwards Slurm gives the time at which it was ended
+	reserved atomic.Int64 // when its reservation ends it; 0: never
+	stale    chan struct{}
+	hosts    []string // that the job began with
 
 	mu      sync.Mutex
 	removed []string // in Slurm's order; it never gives one back
@@ -35,6 +37,9 @@ func Track(ctx context.Context) (*Tracker, error) {
 func newTracker(ctx context.Context, hosts []string, first standing) *Tracker {
 	t := &Tracker{stale: make(chan struct{}, 1), hosts: hosts}
 	t.note(first)
+	if t.readReservation(ctx, first) != nil {
+		t.Refresh()
+	}
 	go func() {
 		for next := waits.LimitEvery; ; {
 			select {
@@ -55,6 +60,17 @@ func newTracker(ctx context.Context, hosts []string, first standing) *Tracker {
 func (t *Tracker) read(ctx context.Context) error {
 	job, err := askStanding(ctx)
 	t.note(job)
+	return cmp.Or(err, t.readReservation(ctx, job))
+}
+
+func (t *Tracker) readReservation(ctx context.Context, job standing) error {
+	if !job.running {
+		return nil
+	}
+	end, err := reservationEnd(ctx, job.reservation)
+	if err == nil {
+		t.reserved.Store(end)
+	}
 	return err
 }
 
@@ -106,12 +122,16 @@ func (t *Tracker) grantedEnd() int64 {
 	return t.granted.Load()
 }
 
-// End is zero if there is none.
+// End is the earliest that Slurm will enforce, and zero if there is none.
 func (t *Tracker) End() time.Time {
-	if t == nil || t.unix.Load() == 0 {
+	if t == nil {
 		return time.Time{}
 	}
-	return time.Unix(t.unix.Load(), 0)
+	own, reserved := t.unix.Load(), t.reserved.Load()
+	if end := min(cmp.Or(own, reserved), cmp.Or(reserved, own)); end != 0 {
+		return time.Unix(end, 0)
+	}
+	return time.Time{}
 }
 
 // Await returns once the end has passed, or ctx has ended.

@@ -124,8 +124,20 @@ func refusal(run *pb.RunStatus) Result {
 	return Result{Outcome: GaveUp, Reason: "the job's checkpoints are refused: " + run.SkipDetail}
 }
 
-// fail counts a failure, and relaunches, falls back or gives up.
+// noteOutage remembers that a launch which has a checkpoint to restore may have failed for want of the store.
+func noteOutage(s *supervisor) {
+	if s.phase == running || s.phase == blaming {
+		ran, _ := s.evidence().endings()
+		restoring := s.narrator.resumed == 0 && (s.Watched || !ran) && facts.LastSaved(s.before) != nil
+		s.awaitsStore = restoring && (s.awaitsStore || facts.StoreIsDown(s.Status))
+	}
+}
+
+// fail counts a failure, and relaunches, falls back or gives up. One that the store may have caused is no crash.
 func (s *supervisor) fail(cause string, crash bool) {
+	if s.awaitsStore {
+		cause, crash = cause+", and the store was down during its restore", false
+	}
 	s.say("failure", "%s", cause)
 	s.failure = Failure{Run: s.ownRun, Cause: cause}
 	s.noteEnd()

@@ -43,13 +43,16 @@ func (s *supervisor) settle() {
 	if s.launchAgain() || s.passOn() {
 		return
 	}
-	s.result.Launches, s.result.began = s.launches, facts.Newest(s.first).GetId()
+	s.result.Launches, s.result.began = s.launches, facts.Newest(s.first)
 	s.result.earlierHalt, s.result.earlierHalts = s.stop.earlierHalt, s.stop.earlierHalts
 	s.giveBack()
 	// An allocation too short to get anywhere would be requeued for ever.
-	if s.result.Requeue && !s.result.Starved && !s.stop.cutShort && s.Status != nil && (s.launches == 0 || facts.Newest(s.Status).GetId() <= s.result.began) {
-		s.result.Requeue = false
-		s.result.barren = "; it saved no checkpoint" + cmp.Or(skips(run), ", so it needs a longer allocation")
+	if s.result.Requeue && !s.result.Starved && !s.stop.cutShort && !s.awaitsStore && s.Status != nil && (s.launches == 0 || !facts.Progressed(s.first, s.Status)) {
+		s.result.Requeue, s.result.barren = false, "; it saved no checkpoint"
+		if s.launches > 0 && facts.Newest(s.Status).GetId() > s.result.began.GetId() {
+			s.result.barren += " of a later step"
+		}
+		s.result.barren += cmp.Or(skips(run), ", so it needs a longer allocation")
 		s.result.Reason += s.result.barren
 	}
 	for _, m := range s.last.GetMissedPins() {

@@ -44,7 +44,7 @@ type Result struct {
 	lastKept     bool               // that checkpoint is durable, though the job was taken back from it
 	missed       []int64            // the steps of pins that were skipped
 	barren       string             // the part of Reason that says why it is not requeued
-	began        uint64             // the newest checkpoint at the first launch
+	began        *pb.CheckpointInfo // the newest checkpoint at the first launch
 }
 
 // String is a line for the job's log.
@@ -75,9 +75,15 @@ type Event struct {
 	Nodes []string // of a launch, in rank order, or those that are evicted, blamed or cleared
 }
 
+// IsBarren reports whether the allocation has run out of time with no later step saved.
+func (r Result) IsBarren() bool { return r.barren != "" }
+
 // CreditLastSave takes back that an allocation saved nothing, if its save ended during the last drain.
 func (r *Result) CreditLastSave() {
-	if r.barren != "" && r.Launches > 0 && max(r.Durable.GetId(), r.Left.GetId()) > r.began {
+	isLater := func(id uint64, step int64) bool {
+		return id > r.began.GetId() && (r.began == nil || step != r.began.Step)
+	}
+	if r.barren != "" && r.Launches > 0 && (isLater(r.Durable.GetId(), r.Durable.GetStep()) || isLater(r.Left.GetId(), r.Left.GetStep())) {
 		r.Reason, r.barren, r.Requeue = strings.Replace(r.Reason, r.barren, "", 1), "", true
 	}
 }
@@ -102,7 +108,7 @@ func (r Result) halted(is bool) Result {
 // has got nothing into the store is not requeued, since it would redo the same work for ever.
 func (r *Result) LeaveUndrained(why error, last *pb.Status) {
 	complete := r.Outcome == Finished || r.Undecided
-	if r.Requeue = (r.Requeue || complete) && facts.NewestDurable(last).GetId() > r.began; complete {
+	if r.Requeue = (r.Requeue || complete) && facts.NewestDurable(last).GetId() > r.began.GetId(); complete {
 		r.Outcome = Stopped
 	}
 	r.Reason += ", but " + why.Error()

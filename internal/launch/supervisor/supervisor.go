@@ -63,6 +63,7 @@ type supervisor struct {
 	result            Result   // while settling
 	clean             bool     // the job exited by itself, with success
 	strays            bool     // ranks may have outlived their launch, and no later one is known to have restored
+	awaitsStore       bool     // it was down before the last launch had restored
 	signalled         stepSignals
 	relaunch          string // why a rank of the last launch has asked for another
 	overtakenBy       uint64 // the last checkpoint for which the job was launched again
@@ -110,6 +111,7 @@ func (s *supervisor) Decide(o Observation) Decision {
 	s.hearSignals()
 	s.hearProbe()
 	s.narrate()
+	noteOutage(s)
 	s.forgo()
 	s.stop.keepers.follow(s.Now, s.Status, &s.out)
 	s.stop.heir = s.stopFor()
@@ -313,6 +315,7 @@ func (s *supervisor) place() {
 		s.launch()
 	case waited > limit && !s.silence.isUnder(min(limit, waits.SettleWait)):
 		starved := s.probe.failure == "" || len(s.layout.down(s.Status)) > 0 // a probe may fail in every allocation
+		starved = starved && (!s.awaitsStore || len(s.layout.down(s.Status)) > 0)
 		s.end(Result{Outcome: Stopped, Starved: starved, Requeue: s.launches > 0 || len(s.Removed) > 0, Reason: fmt.Sprintf("waited %v for %s", limit, missing)})
 	case missing != s.waitingFor && s.Now.Sub(s.since) > waits.QuietWait:
 		s.waitingFor = missing
@@ -330,6 +333,9 @@ func (s *supervisor) fill() string {
 	}
 	if shaky(s.Status, s.last) {
 		return "the store, to show that the job is still here: " + cmp.Or(s.Status.StoreError, "it does not answer")
+	}
+	if s.awaitsStore && facts.StoreIsDown(s.Status) {
+		return "the store, without which the job has not restored: " + cmp.Or(s.Status.StoreError, "it does not answer")
 	}
 	if s.layout.slots == nil {
 		if !s.layout.complete(s.Now, s.Status) {
@@ -392,7 +398,7 @@ func (s *supervisor) launch() {
 	s.court.launch(p)
 	s.memos.launch(p, s.Now)
 	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, slices.Clone(p.Idle), "", p.Run
-	s.narrator.resumed, s.signalled, s.failed, s.relaunch = 0, stepSignals{}, Exit{}, ""
+	s.narrator.resumed, s.signalled, s.failed, s.relaunch, s.awaitsStore = 0, stepSignals{}, Exit{}, "", false
 	s.custody.sure = s.Now
 	s.pulse.start(s.Now)
 	s.startUp.launch(s.Now)

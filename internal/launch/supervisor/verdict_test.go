@@ -259,7 +259,7 @@ func TestAJobOnAllNodesWaitsForANewLeaderToHearOfThem(t *testing.T) {
 
 func TestAJobThatIsLeftUndrainedIsRequeuedOnlyIfTheStoreGained(t *testing.T) {
 	for durable, requeued := range map[uint64]bool{1: false, 2: true} {
-		r := Result{Outcome: Finished, began: 1}
+		r := Result{Outcome: Finished, began: &pb.CheckpointInfo{Id: 1}}
 		r.LeaveUndrained(os.ErrDeadlineExceeded, &pb.Status{Checkpoints: []*pb.CheckpointInfo{{Id: durable, State: "durable", Candidate: true}, {Id: 3, State: "saved", Candidate: true}}})
 		require.Equal(t, Stopped, r.Outcome)
 		require.Equal(t, requeued, r.Requeue)

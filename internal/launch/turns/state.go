@@ -30,6 +30,7 @@ type State struct {
 	Queued []string `json:"queued,omitempty"` // the jobs that are known to wait
 	// Joined has when those of them were submitted that the user has, and that have started too early.
 	Joined map[string]time.Time `json:"joined,omitempty"`
+	Barren int                  `json:"barren,omitempty"` // allocations in a row that have saved no later step
 	Ending *Ending              `json:"ending,omitempty"` // the last; it stands when a new chain begins
 }
 
@@ -62,7 +63,7 @@ func (s *State) End(why string, at time.Time) {
 	if s.Phase == Over {
 		return
 	}
-	s.Phase, s.Ending = Over, &Ending{Why: why, At: at, Of: s.Holder}
+	s.Phase, s.Barren, s.Ending = Over, 0, &Ending{Why: why, At: at, Of: s.Holder}
 	for _, job := range slices.Clone(s.Queued) {
 		if submitted, known := s.Joined[job]; !known || !submitted.After(at) || at.IsZero() {
 			s.Ending.Dismissed = append(s.Ending.Dismissed, job)
