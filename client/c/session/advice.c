@@ -21,6 +21,7 @@ int kedge_advise(kedge_t *k, unsigned *advice) {
   if (!advice) return kdg_fail(k, KEDGE_EINVAL, "kedge_advise needs somewhere to put the advice");
   reconnect(k);
   if (k->session->status_page) k->session->status_page->advised = 1;
+  for (bool waits = kdg_must_await_stop(k); waits && !k->session->published.stop; kdg_read_status(k)) usleep(20000), reconnect(k);
   struct timespec now;
   clock_gettime(CLOCK_REALTIME, &now);
   /* Until the agent has heard of a call, the time that it gives is that call's own. */

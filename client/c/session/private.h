@@ -29,6 +29,7 @@ struct session {
   int64_t own_skips, skips_at_own;
   char skip_reason[512];
   bool asked_after_feint; /* for its status; see kdg_must_feign */
+  uint64_t advices; /* that a rehearsed rank has asked for since its first checkpoint call */
   char hold[HOLD_BYTES]; /* the reason that kedge_hold was last given, before call hold_seq */
   uint64_t hold_seq;
 };
@@ -43,6 +44,9 @@ void kdg_note_skip(kedge_t *k, const char *why);
 bool kdg_is_cut_off(const kedge_t *k);
 void kdg_note_loss(kedge_t *k);
 void kdg_note_saved(kedge_t *k);
+
+/* rehearsal.c */
+bool kdg_must_await_stop(kedge_t *k);
 
 /* sigwatch.c */
 void kdg_post_sigwatch(const kedge_t *k);

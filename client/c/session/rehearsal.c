@@ -44,6 +44,17 @@ unsigned kdg_rehearse(kedge_t *k, void flush(void)) {
   return 0;
 }
 
+/* Begins a call of kedge_advise. The second after the first checkpoint lies between two, unless every step has one.
+ * The rehearsal sees the file, and in one of its runs has the job stop there. */
+bool kdg_must_await_stop(kedge_t *k) {
+  if (!k->rehearsed || !k->session->calls || ++k->session->advices != 2) return false;
+  const char *cue = kdg_env("KEDGE_REHEARSAL_ADVICE_CUE");
+  int fd = cue ? open(cue, O_WRONLY | O_CREAT | O_CLOEXEC, 0600) : -1;
+  bool waits = fd >= 0 && ends_by("stop");
+  kdg_close(&fd);
+  return waits;
+}
+
 /* Tells the rehearsal how a set-up has gone, in one line for each rank. */
 void kdg_note_set_up(const char *way, const char *note) {
   const char *path = kdg_env("KEDGE_REHEARSAL_SET_UPS");

@@ -29,7 +29,10 @@ type difference struct {
 	what string
 	at   string // the checkpoint, if it is in one
 	how  string
+	path string // the file, if it is in one
 }
+
+const isExtra = "is extra"
 
 func output(path string) string { return fmt.Sprintf("output %q", path) }
 
@@ -79,14 +82,14 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 		// Runs that were stopped may have got unequally far, so their files' own lengths say nothing.
 		for _, path := range slices.Sorted(maps.Keys(k.lengths)) {
 			if length, marked := twin.lengths[path]; stopped && marked && length != k.lengths[path] && !matches(r.Ignore, path) {
-				lengths = append(lengths, difference{output(path), k.at, fmt.Sprintf("has %d bytes at %s, not %d", max(length, 0), k.at, max(k.lengths[path], 0))})
+				lengths = append(lengths, difference{what: output(path), at: k.at, how: fmt.Sprintf("has %d bytes at %s, not %d", max(length, 0), k.at, max(k.lengths[path], 0))})
 			}
 		}
 	}
 	if (!stopped && !unbroken.endVaries || unbroken.outran(other) || other.outran(unbroken)) && unbroken.end() != other.end() {
 		c.differences = append(c.differences, difference{what: "the last checkpoint", how: fmt.Sprintf("is at %s, not %s", other.end(), unbroken.end())})
 	}
-	named := slices.Concat(r.Compare, globs(r.Watch.OutputFiles()), unbroken.protected)
+	named := r.namedOutputs(unbroken)
 	for _, path := range unbroken.written {
 		if r.leftOut(path, unbroken) {
 			continue
@@ -105,7 +108,7 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 			return c, err
 		// A restart file is compared as a checkpoint, since a slot may hold another step in each run.
 		case how != "" && (isOutput || !r.names.InSet(path)):
-			c.differences = append(c.differences, difference{what: output(path), how: how})
+			c.differences = append(c.differences, difference{what: output(path), how: how, path: path})
 		case isOutput && extent <= empty:
 			c.unreached = append(c.unreached, path)
 		case isOutput:
@@ -121,11 +124,16 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 	}
 	for _, path := range other.written {
 		if !stopped && (matches(named, path) || !r.names.InSet(path)) && !r.leftOut(path, other) && !slices.Contains(unbroken.written, path) {
-			c.differences = append(c.differences, difference{what: output(path), how: "is extra"})
+			c.differences = append(c.differences, difference{what: output(path), how: isExtra, path: path})
 		}
 	}
 	c.differences = append(c.differences, lengths...)
 	return c, nil
+}
+
+// namedOutputs returns the patterns of the files that the user or the program has named.
+func (r *rehearsal) namedOutputs(t *take) []string {
+	return slices.Concat(r.Compare, globs(r.Watch.OutputFiles()), t.protected)
 }
 
 func (r *rehearsal) ignores(path string) bool { return matches(r.Ignore, path) }
@@ -150,15 +158,15 @@ func (k checkpoint) against(twin checkpoint) (differences []difference) {
 	}
 	for _, it := range k.items {
 		if other, ok := theirs[it.what]; !ok {
-			differences = append(differences, difference{it.what, k.at, "is missing at " + k.at})
+			differences = append(differences, difference{what: it.what, at: k.at, how: "is missing at " + k.at})
 		} else if other != it {
-			differences = append(differences, difference{it.what, k.at, "differs at " + k.at})
+			differences = append(differences, difference{what: it.what, at: k.at, how: "differs at " + k.at})
 		}
 		delete(theirs, it.what)
 	}
 	for _, it := range twin.items {
 		if _, extra := theirs[it.what]; extra {
-			differences = append(differences, difference{it.what, k.at, "is extra at " + k.at})
+			differences = append(differences, difference{what: it.what, at: k.at, how: "is extra at " + k.at})
 		}
 	}
 	return differences

@@ -1,6 +1,7 @@
 package rehearse
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -95,12 +96,28 @@ func (r *rehearsal) noteResume(ctx context.Context, location string, t *take, ke
 		return err
 	}
 	t.resumed, t.resume = true, resume{from: last.Step, taken: c.taken, cutTo: c.lengths, notFirst: len(all) > 1, kept: kept, logged: len(lines(t.log))}
+	t.label = cmp.Or(c.label, fmt.Sprint(last.Step))
+	if t.notFirst {
+		if t.takenBefore, err = r.takenAt(ctx, location, all[len(all)-2].Id); err != nil {
+			return err
+		}
+	}
 	r.killed = t
 	if t.atKill, err = r.written(r.work); err != nil {
 		return err
 	}
 	r.Say(fmt.Sprintf("%s; resuming from step %d", fault, t.from))
 	return nil
+}
+
+func (r *rehearsal) takenAt(ctx context.Context, location string, id uint64) (time.Time, error) {
+	k, err := reader.Open(ctx, location, id)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer k.Close()
+	c, err := r.describe(ctx, k, &take{}, false)
+	return c.taken, err
 }
 
 // read digests the checkpoints that a take saved after its resume.

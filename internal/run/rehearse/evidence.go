@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"time"
 )
@@ -13,15 +12,17 @@ import (
 
 // resume is what is known of a take's kill and of its second leg.
 type resume struct {
-	from     int64                // the step that it resumed from
-	taken    time.Time            // when that checkpoint was
-	kept     int                  // the first leg's checkpoints
-	logged   int                  // lines before the second leg
-	ranks    int                  // of its last checkpoint
-	notFirst bool                 // there was one before it
-	readSet  bool                 // a watcher saw the program read a restored file
-	cutTo    map[string]int64     // the lengths that the restore gave the protected outputs
-	atKill   map[string]time.Time // the files that the first leg wrote
+	from        int64                // the step that it resumed from
+	taken       time.Time            // when that checkpoint was
+	label       string               // its set's, or else its step
+	takenBefore time.Time            // when the one before it was, if any
+	kept        int                  // the first leg's checkpoints
+	logged      int                  // lines before the second leg
+	ranks       int                  // of its last checkpoint
+	notFirst    bool                 // there was one before it
+	readSet     bool                 // a watcher saw the program read a restored file
+	cutTo       map[string]int64     // the lengths that the restore gave the protected outputs
+	atKill      map[string]time.Time // the files that the first leg wrote
 }
 
 // wroteItself reports whether the take's last leg wrote a file.
@@ -44,28 +45,12 @@ func (t *take) size(path string) int64 {
 	return 0
 }
 
-var numbers = regexp.MustCompile(`[0-9]+`)
-
 // leftOver returns those of the outputs that the killed job wrote after its checkpoint, and the resumed one did not.
-// A crash a little earlier would have lost them. A program may write one right after a checkpoint, though, so
-// one from before the next checkpoint is excused if the resumed job wrote others of its series.
+// A crash a little earlier would have lost them. One that bears the checkpoint's own label is of that very step, which no resume repeats.
 func (r *rehearsal) leftOver(resumed *take, outputs []string) []string {
-	var next time.Time // a watched program runs on past the set at which it is to be killed
-	for path, changed := range resumed.atKill {
-		if r.names.InSet(path) && changed.After(resumed.taken) && (next.IsZero() || changed.Before(next)) {
-			next = changed
-		}
-	}
-	continued := map[string]bool{}
-	for _, path := range resumed.written {
-		if resumed.wroteItself(path) {
-			continued[numbers.ReplaceAllString(path, "0")] = true
-		}
-	}
+	ofThatStep := labelIn(resumed.label)
 	return slices.DeleteFunc(slices.Clone(outputs), func(path string) bool {
-		changed := resumed.atKill[path]
-		return resumed.wroteItself(path) || r.names.InSet(path) || !changed.After(resumed.taken) ||
-			continued[numbers.ReplaceAllString(path, "0")] && (next.IsZero() || !changed.After(next))
+		return resumed.wroteItself(path) || r.names.InSet(path) || !resumed.atKill[path].After(resumed.taken) || ofThatStep.MatchString(path)
 	})
 }
 
@@ -98,7 +83,7 @@ func (r *rehearsal) lacking(c comparison, resumed *take) string {
 	}
 	if left := slices.Concat(r.leftOver(resumed, c.due), slices.DeleteFunc(slices.Clone(c.short), resumed.added)); len(left) > 0 {
 		return fmt.Sprintf("the resumed job did not write %s, which the job writes after step %d when it is not broken. "+
-			"Check that it keeps up its outputs, or rehearse more checkpoints", some(slices.Compact(slices.Sorted(slices.Values(left)))), resumed.from)
+			"Check that it keeps up its outputs, and writes those of a step before its checkpoint, or rehearse more checkpoints", some(slices.Compact(slices.Sorted(slices.Values(left)))), resumed.from)
 	}
 	for _, pattern := range r.Compare {
 		named := func(path string) bool { return matches([]string{pattern}, path) }

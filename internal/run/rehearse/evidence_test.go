@@ -29,8 +29,8 @@ func newStory(t *testing.T) *story {
 		*each = &take{dir: t.TempDir(), changed: map[string]time.Time{}, checkpoints: []checkpoint{
 			{at: "step 40", taken: second(40), items: []item{{what: "x"}}, lengths: map[string]int64{"log": 4}}}}
 	}
-	s.resumed.resume = resume{from: 20, taken: second(20), notFirst: true, readSet: true, atKill: map[string]time.Time{}}
-	for path, at := range map[string]int64{"history.15": 15, "history.21": 21, "restart.30": 30, "history.33": 33, "history.38": 38, "log": 34} {
+	s.resumed.resume = resume{from: 20, label: "20", taken: second(20), notFirst: true, readSet: true, atKill: map[string]time.Time{}}
+	for path, at := range map[string]int64{"history.15": 15, "history.20": 21, "history.25": 25, "restart.30": 30, "history.33": 33, "history.38": 38, "log": 34} {
 		s.write(s.unbroken, path, "1234", at)
 		s.write(s.resumed, path, "1234", 100+at)
 		if at <= 35 {
@@ -86,18 +86,19 @@ func TestExactNeedsEachFact(t *testing.T) {
 		want   Verdict
 		says   string
 	}{
-		{"all facts", func(*story) {}, Exact, "5 named files"},
-		{"all facts, in runs that are stopped", (*story).stop, Exact, "5 named files"},
+		{"all facts", func(*story) {}, Exact, "6 named files"},
+		{"all facts, in runs that are stopped", (*story).stop, Exact, "6 named files"},
 		{"no read, but an earlier step would show", func(s *story) { s.resumed.readSet = false }, Exact, ""},
 		{"no read of the first set", func(s *story) { s.resumed.readSet, s.resumed.notFirst = false, false }, Unproven, "not seen to read"},
 		{"no read of a set with no step", func(s *story) { s.resumed.readSet, s.Watch.Restart = false, []string{"state"} }, Unproven, "not seen to read"},
-		{"an output that follows the restored set at once", func(s *story) { s.notAgain("history.21") }, Exact, ""},
+		{"an output of the restored set's own step", func(s *story) { s.notAgain("history.20") }, Exact, ""},
+		{"an output from before the next set", func(s *story) { s.notAgain("history.25") }, Unproven, "did not write history.25,"},
 		{"an output from after the next set", func(s *story) { s.notAgain("history.33") }, Unproven, "did not write history.33,"},
 		{"a series that the resumed job does not continue", func(s *story) {
 			s.remove(s.unbroken, "history.33", "history.38")
 			s.remove(s.resumed, "history.33", "history.38")
-			s.notAgain("history.21")
-		}, Unproven, "did not write history.21,"},
+			s.notAgain("history.25")
+		}, Unproven, "did not write history.25,"},
 		{"a resumed job that ends before the other is stopped", func(s *story) {
 			s.unbroken.stopped, s.unbroken.checkpoints = true, append(s.unbroken.checkpoints, checkpoint{at: "step 50"})
 		}, BadRestart, "is at step 40, not step 50"},

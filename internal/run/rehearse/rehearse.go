@@ -180,7 +180,7 @@ func (r *rehearsal) judge(ctx context.Context) error {
 		return err
 	}
 	kills := r.kills(unbroken)
-	c, resumed, err := r.try(ctx, "resumed", whole, kills[0])
+	c, resumed, err := r.try(ctx, "resumed", whole, kills[0], true)
 	if err != nil {
 		return err
 	}
@@ -189,7 +189,7 @@ func (r *rehearsal) judge(ctx context.Context) error {
 		return verdict
 	} else if len(kills) > 1 {
 		first := resumed
-		if c, resumed, err = r.try(ctx, "resumed-2", whole, kills[1]); err != nil {
+		if c, resumed, err = r.try(ctx, "resumed-2", whole, kills[1], false); err != nil {
 			return err
 		}
 		resumed.notFirst = resumed.notFirst || first.notFirst // one resume shows that a job does not start over
@@ -199,6 +199,9 @@ func (r *rehearsal) judge(ctx context.Context) error {
 		r.Say(fmt.Sprintf("a resume from step %d agrees too", resumed.from))
 	}
 	if err := r.tryRecall(ctx, whole, kills[0]); err != nil {
+		return err
+	}
+	if err := r.tryStop(ctx, whole); err != nil {
 		return err
 	}
 	return cmp.Or(r.tryStart(ctx, whole), verdict)
@@ -250,8 +253,8 @@ func (r *rehearsal) kills(unbroken *take) []leg {
 }
 
 // try resumes the job after a kill, and returns no error if it then agrees with the unbroken run.
-func (r *rehearsal) try(ctx context.Context, name string, whole, killed leg) (c comparison, resumed *take, err error) {
-	r.rest = leg{kept: whole.kept - killed.kept, held: whole.held, end: whole.end, ranks: r.ResumeRanks}
+func (r *rehearsal) try(ctx context.Context, name string, whole, killed leg, bare bool) (c comparison, resumed *take, err error) {
+	r.rest = leg{kept: whole.kept - killed.kept, held: whole.held, end: whole.end, ranks: r.ResumeRanks, bare: bare}
 	if resumed, err = r.take(ctx, name, killed, r.rest); err == nil {
 		c, err = r.compare(r.unbroken, resumed)
 	}
@@ -284,7 +287,7 @@ func (r *rehearsal) blame(ctx context.Context, whole leg, resumed *take, c *comp
 			return err
 		}
 	}
-	return found(BadRestart, "after a resume from step %d, %s. Unbroken runs agree, so the job depends on something that its checkpoints lack", resumed.from, c)
+	return found(BadRestart, "after a resume from step %d, %s. Unbroken runs agree, so the job depends on something that its checkpoints lack%s", resumed.from, c, resumed.withheldAdvice())
 }
 
 // usable refuses an unbroken run with which no restart could be compared.

@@ -13,14 +13,17 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/health"
+	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/run"
+	"halyard.example/kedge/internal/store"
 )
 
 const (
@@ -45,6 +48,8 @@ type take struct {
 	changed     map[string]time.Time // when each of those last was
 	protected   []string             // outputs that the program has named to Kedge
 	setUps      setUps
+	asksAdvice  bool     // between its checkpoints, so it can be told to stop
+	withheld    []string // the files that its resume had to do without
 	resume
 }
 
@@ -66,19 +71,22 @@ func (t *take) outran(other *take) bool {
 		slices.ContainsFunc(t.checkpoints, func(k checkpoint) bool { return k.at != "" && k.at == other.end() })
 }
 
-// The ways in which a held leg's ranks can come to their end. client/c/session/rehearsal.c has both.
+// The ways in which a held leg's ranks can come to their end. client/c/session/rehearsal.c has them all.
 const (
 	feint = "feint" // the next call returns unsaved, and they stop at the one after it
 	flush = "flush" // they empty their buffers first, so that their files' lengths can be compared
+	stop  = "stop"  // they are advised to stop soon after their first checkpoint, and are held only if they go on
 )
 
 // leg is one `kedge run` of a take.
 type leg struct {
 	kept  int    // of its first checkpoints; 0 only for a watched job that is held
 	held  bool   // it is ended at its next checkpoint call
-	end   string // with held: feint, flush, or "" for neither
+	end   string // with held: feint, flush, stop, or "" for none
 	ranks int    // 0: the job's own number
 	env   []string
+	// bare resumes as a campaign may have to: after the loss of a node, and with no file of its set that the checkpoint lacks.
+	bare bool
 	// crashAfter has the ranks of its first launch crash after so many checkpoints. The other fields are then for the relaunch.
 	crashAfter int
 }
@@ -110,6 +118,9 @@ func (r *rehearsal) take(ctx context.Context, name string, legs ...leg) (*take, 
 	}
 	if legs[0].end == feint {
 		extent = fmt.Sprintf("with a node killed before checkpoint %d is saved", legs[0].kept+1)
+	}
+	if legs[0].end == stop {
+		extent = "with a stop between two checkpoints"
 	}
 	r.Say(fmt.Sprintf("running the job %s; its log is %s", extent, t.log))
 	err = r.atVenue(ctx, name, func(v venue) error {
@@ -213,24 +224,44 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	if l.crashAfter > 0 {
 		l.env = append(l.env, fmt.Sprint("KEDGE_REHEARSAL_CRASH_AFTER=", l.crashAfter), "KEDGE_REHEARSAL_CRASH_CUE="+crashCue)
 	}
+	adviceCue := t.dir + ".cue-advice"
+	defer os.Remove(adviceCue)
+	l.env = append(l.env, "KEDGE_REHEARSAL_ADVICE_CUE="+adviceCue)
+	if l.bare {
+		defer func() { err = cmp.Or(err, r.giveBack(t)) }()
+		if err := errors.Join(r.withhold(t), with(v.store, func(st store.Store) error { return jobstate.NoteStrays(ctx, st) })); err != nil {
+			return err
+		}
+	}
 	cmd := r.command(v, l, cue)
 	if !kill {
 		v.kill = nil
 	}
 	var uncrashed error
+	warn := sync.OnceFunc(func() { _ = cmd.Process.Signal(syscall.SIGUSR1) }) // it may have ended
 	cued := func() bool {
+		if l.end == stop && exists(adviceCue) {
+			warn()
+		}
 		uncrashed = r.crashAtCue(ctx, v, t, l, crashCue)
 		return uncrashed != nil || l.cued(cue)
 	}
 	if t.stopped, err = r.launch(ctx, cmd, t.log, cued, v.kill); err != nil || uncrashed != nil {
 		return cmp.Or(err, uncrashed)
 	}
-	t.flushed, t.setUps = allFlushed(cue), t.readSetUps()
+	t.flushed, t.setUps, t.asksAdvice = allFlushed(cue), t.readSetUps(), exists(adviceCue)
 	if failure := judgeCrash(t, cmd.ProcessState.ExitCode()); l.crashAfter > 0 && failure != nil {
 		r.showTail(t.log, t.logged)
 		return failure
 	}
 	switch status := cmd.ProcessState.ExitCode(); {
+	case l.end == stop && (t.stopped || status == 0):
+		return errGoesOn
+	case l.end == stop && status == int(run.Stopped):
+		return r.noteResume(ctx, v.store, t, l.kept, "stopped the job")
+	case l.end == stop && status == int(run.GaveUp):
+		r.showTail(t.log, t.logged)
+		return found(BadRestart, "the job runs unbroken, but fails when it is advised to stop")
 	case t.stopped && kill:
 		if err := v.wipe(ctx); err != nil {
 			return fmt.Errorf("empty the killed node's TMPDIR: %w", err)
@@ -247,7 +278,7 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 		return found(Unproven, "the job's last checkpoint was skipped for want of room, which says nothing of its restart. Give that call KEDGE_REQUIRED")
 	case status == int(run.GaveUp) && t.resumed:
 		r.showTail(t.log, t.logged)
-		return found(BadRestart, "the job runs unbroken, but fails when it resumes from step %d", t.from)
+		return found(BadRestart, "the job runs unbroken, but fails when it resumes from step %d%s", t.from, t.withheldAdvice())
 	case status == int(run.GaveUp) && t.begunAgain:
 		r.showTail(t.log, t.logged)
 		return found(BadRestart, "the job runs unbroken, but fails after a kill before its first save. %s", startAdvice)

@@ -1,0 +1,65 @@
+package rehearse
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A watched job finds the killed run's files, even those of its set that no pattern names. After a rollback or a purge it would not.
+
+// labelIn matches the paths that bear a set's label or a checkpoint's step, with any number of zeros before it.
+func labelIn(label string) *regexp.Regexp {
+	return regexp.MustCompile(`(^|\D)0*` + regexp.QuoteMeta(strings.TrimLeft(label, "0")) + `($|\D)`)
+}
+
+func (t *take) withheldDir() string { return t.dir + ".withheld" }
+
+// withhold takes away the files that were written with the set that the job resumes from, and that Kedge does not know.
+func (r *rehearsal) withhold(t *take) error {
+	if len(r.Watch.Restart) == 0 || !r.names.Labelled() {
+		return nil
+	}
+	known, labelled := globs(r.Watch.Files()), labelIn(t.label)
+	for _, path := range slices.Sorted(maps.Keys(t.atKill)) {
+		// An older file bears the label by chance, as a rank's part of the mesh may.
+		if !labelled.MatchString(path) || !t.atKill[path].After(t.takenBefore) || r.names.InSet(path) || matches(known, path) || kedgesOwn.MatchString(path) {
+			continue
+		}
+		if err := move(filepath.Join(r.work, path), filepath.Join(t.withheldDir(), path)); err != nil {
+			return err
+		}
+		t.withheld = append(t.withheld, path)
+	}
+	return nil
+}
+
+// giveBack returns those that the unbroken run has left too, since they may be results. The job may have written one again.
+func (r *rehearsal) giveBack(t *take) (err error) {
+	for _, path := range t.withheld {
+		if to := filepath.Join(r.work, path); !exists(to) && slices.Contains(r.unbroken.written, path) {
+			err = errors.Join(err, move(filepath.Join(t.withheldDir(), path), to))
+		}
+	}
+	return errors.Join(err, os.RemoveAll(t.withheldDir()))
+}
+
+func move(from, to string) error {
+	if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
+		return err
+	}
+	return os.Rename(from, to)
+}
+
+// withheldAdvice ends a sentence about a bad restart.
+func (t *take) withheldAdvice() string {
+	if len(t.withheld) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(". It had to do without %s, which no checkpoint holds; give --watch every file that a restart reads", some(t.withheld))
+}
