@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kballard/go-shellquote"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
-	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/notify"
@@ -78,37 +78,14 @@ func holdsJob(ctx context.Context, r *runner) bool {
 	return entry.GetAllocation() == r.site.allocation
 }
 
-// followKeepers makes a take-over of a plain start, and reports that, if keepers have the job. A nil status does not show that they have not.
-func followKeepers(ctx context.Context, s *site, status *pb.Status) bool {
-	switch {
-	case s.isErrand() || s.member != nil || s.alone:
+// followKeepers makes a take-over of a plain start, and reports that, if keepers answer for the job. Those that do not become
+// the donors of any agents that follow them.
+func followKeepers(s *site, status *pb.Status) bool {
+	if s.isErrand() || s.member != nil || s.alone || !facts.WithKeepers(status) {
 		return false
-	case facts.WithKeepers(status):
-		s.keepers = status.Allocation
-	case status == nil && s.inSlurm():
-		s.keepers = silentKeepers(ctx, s.Config)
 	}
-	s.TakeOver = s.TakeOver || s.keepers != ""
-	return s.keepers != ""
-}
-
-// silentKeepers returns the allocation with which the job was left, if Slurm still runs that. Plain agents would take the store from it once its lease had lapsed.
-func silentKeepers(ctx context.Context, c *Config) string {
-	notice, _ := c.lastNotice(ctx, timing.StoreRead) // the start reads the store again, and waits for it
-	if !notice.GetOffered() || notice.Left == nil {
-		return ""
-	}
-	entry, _ := lastEntry(ctx, c.Store)
-	isKeeper := func(m *pb.Member) bool { return !m.Earlier && slices.Contains(notice.Left.Nodes, m.Name) }
-	if !slices.ContainsFunc(entry.GetRoster(), isKeeper) || entry.RosterAllocation != entry.Allocation {
-		return ""
-	}
-	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
-	defer cancel()
-	if slurm.FateOf(ctx, entry.Allocation) != supervisor.Alive {
-		return ""
-	}
-	return entry.Allocation
+	s.keepers, s.TakeOver = status.Allocation, true
+	return true
 }
 
 // partingPost tells the next run what only the keepers have, so that it can say so if their time has run out.
@@ -124,9 +101,9 @@ func partingPost(result Result, last *pb.Status, s supervisor.Supervisor) post {
 }
 
 // concludeKeeping is conclude for keepers. They leave the job's notice and outputs alone.
-func concludeKeeping(ctx context.Context, r *runner, result Result, err error) (Result, error) {
+func concludeKeeping(ctx context.Context, r *runner, s supervisor.Supervisor, result Result, err error) (Result, error) {
 	if ctx.Err() != nil || result.Elsewhere {
-		if result.Heir != "" && len(r.signalsSoFar()) < 2 {
+		if result.Heir != "" {
 			result.Outcome = Finished
 		}
 		return result, err
@@ -134,7 +111,11 @@ func concludeKeeping(ctx context.Context, r *runner, result Result, err error) (
 	if result.Halted {
 		endChainAsKeepers(ctx, r)
 	}
-	durable, undrained := r.drain(ctx, false)
+	durable, undrained := drainUntilHeir(ctx, r, !result.Halted)
+	if errors.Is(undrained, errHeirWaits) {
+		result, err = r.supervise(ctx, s)
+		return concludeKeeping(ctx, r, s, result, err)
+	}
 	if !result.Halted && r.halt.Load() != 0 {
 		endChainAsKeepers(ctx, r)
 	}
@@ -149,6 +130,29 @@ func concludeKeeping(ctx context.Context, r *runner, result Result, err error) (
 	}
 	result.Outcome, result.Durable = Finished, durable
 	return result, nil
+}
+
+var errHeirWaits = errors.New("another allocation is ready to take the job")
+
+// drainUntilHeir is the keepers' last drain. If they may hand the job on, it ends with errHeirWaits as soon as they can, which is far sooner.
+func drainUntilHeir(ctx context.Context, r *runner, handsOn bool) (*pb.CheckpointInfo, error) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	background.Go(func() {
+		for handsOn && rpc.Sleep(ctx, waits.LookEvery) {
+			status := statusWithin(ctx, r.Store, waits.AskTimeout)
+			if facts.HeldBy(status, r.site.allocation) && facts.CanCede(status) && facts.ReadySuccessor(status) != "" && facts.Undrained(status) {
+				cancel(errHeirWaits)
+			}
+		}
+	})
+	durable, err := r.drain(ctx, false)
+	if err != nil && errors.Is(context.Cause(ctx), errHeirWaits) {
+		return nil, errHeirWaits
+	}
+	return durable, err
 }
 
 // endChainAsKeepers does for a halt what the job's own `kedge run` would have done. If that still runs, it has heard of the halt too.
