@@ -94,13 +94,33 @@ static bool is_routed_by_another(const char *name, const char *path) {
   return found;
 }
 
+static bool edit_path(const char *path, int version, uint64_t token, char kept[PATH_MAX]) {
+  return print_path(kept, "%s.kedge-edit-%d-%" PRIx64, path, version, token);
+}
+
+/* The job may yet go back to the version whose edit it has read, as when it dies before its other names have the next. */
+static bool keep_edit(const struct writer *last) {
+  char kept[PATH_MAX], partial[PATH_MAX];
+  struct stat info;
+  if (last->state < PLACED || stat(last->path, &info) != 0 || writer_has_stamp(last, &info) || runs_author(&info) != THE_USER) return true;
+  if (!edit_path(last->path, last->version, last->token, kept) || !print_path(partial, "%s" PARTIAL "%u", kept, own_id)) return false;
+  return dropin_copy_like(last->path, partial, false) && dropin_sync(partial) && (rename(partial, kept) == 0 || dropin_fail("write %s: %m", kept)) &&
+         dropin_sync(kept);
+}
+
+static bool find_kept_edit(const struct writer *w, int version, uint64_t token, char path[PATH_MAX]) {
+  struct stat info;
+  bool is_replaced = w->token != token || w->version != version || w->state < PLACED;
+  return is_replaced && edit_path(w->path, version, token, path) && lstat(path, &info) == 0 && S_ISREG(info.st_mode) && kedge_is_own(&info, path);
+}
+
 /* The run may be about to replace a change that it has not read. Where the note may be another process's, only its first version is in doubt. */
 static bool keep_unread_change(void) {
   char kept[PATH_MAX];
   struct stat info;
   struct writer last = writer_of(directory, flush.writer.path);
   struct entry *edit = entries_find(&understood, flush.writer.name);
-  if (edit && edit->id) return edit->id = false, true;
+  if (edit && edit->id) return edit->id = false, keep_edit(&last);
   if (!edit && !entries_note(&understood, flush.writer.name, false)) return false;
   if (last.state < PLACED || stat(last.path, &info) != 0 || writer_has_stamp(&last, &info)) return true;
   if (edit && is_routed_by_another(flush.writer.name, last.path)) return true;
@@ -360,6 +380,8 @@ bool persistent_is_edited(const char *name, int version, uint64_t token, const c
   if (!*w.path && (w = writer_of(directory, routed)).state == NOT_NOTED) return false; /* the version was never copied there */
   /* The links may be another job's, if two share the directory. A program may also ask under any name. */
   if (!strcmp(basename(w.path), basename(routed)) && strcmp(w.path, routed) && w.state != NOT_NOTED && access(routed, F_OK) == 0) return false;
+  if (find_kept_edit(&w, version, token, path))
+    return !dropin_fail("your edit of version %d of %s is kept as %s, so the restart reads it; delete that to get Kedge's copy", version, name, path);
   struct stat info;
   if (stat(w.path, &info) != 0 || (w.state == NOT_NOTED ? !is_changed_since_linked(link) : writer_has_stamp(&w, &info))) return false;
   enum likeness likeness = dropin_compare(held, w.path, 0);

@@ -8,4 +8,4 @@ Script: `test/privileged/bindings/cow-misses-guard-pages.sh`. A model found it, 
 
 **Fix.** Before it lifts the protection of what has been copied, Kedge reads in `/proc/self/pagemap` that every page still has it. Otherwise the checkpoint is skipped, as after any other discard. A process that cannot read that file makes plain copies.
 
-**Cost.** Eight bytes are read for each page, once a checkpoint, by the thread that lifts it.
+**Cost.** Eight bytes are read for each page, once a checkpoint, by the thread that lifts it, which is mostly the library's own. Timed alone, that read takes 2 to 3 ms for 2 GiB of huge pages, and 20 ms for small ones. Copy-on-write already needs Linux 6.4 and private anonymous memory, where untouched pages have the bit too; `cow-takes-every-kind-of-page.sh` checks that, though on a machine with no swap. If the file cannot be read once a copy has begun, that checkpoint is skipped, and the rank makes plain copies from then on.
