@@ -21,6 +21,7 @@ import (
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/ops/stored"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -109,6 +110,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.turn(), LostNodes: lostNodes,
 		Unhidden: p.LastTry && !s.roster.wasKilled.Load(),
 		Saving:   func(step int64, written time.Time) error { return s.noteSaving(ended, watchedSet{step, written}) },
+		ReadRule: func(ctx context.Context) (string, error) { return stored.Rule(ctx, files) },
 		Say:      func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
 	if err != nil {
 		return failed(err)

@@ -5,9 +5,12 @@ import "strings"
 // defaultFills are what NetCDF puts in the cells of a float and a double until they are written. They are by nc_type.
 var defaultFills = map[int64]string{5: "\x7c\xf0\x00\x00", 6: "\x47\x9e\x00\x00\x00\x00\x00\x00"}
 
-// Filled returns how many variables of a classic NetCDF file have been written, or 0 for any other file. Such a file has no mark of
-// being closed, so one that its writer abandoned shows only by having fewer than a whole one.
-func Filled(path string) (variables int) {
+// Variables counts those that a file's header defines, and those of them that have values.
+type Variables struct{ Defined, Filled int }
+
+// CountVariables finds none in any but a classic NetCDF file. Such a file has no mark of being
+// closed, so one that its writer abandoned shows only by having fewer than a whole one.
+func CountVariables(path string) (variables Variables) {
 	// Check says what is wrong with a file.
 	_ = inspect(path, func(f file) error {
 		w, classic := classicWidths(f)
@@ -19,11 +22,11 @@ func Filled(path string) (variables int) {
 			return err
 		}
 		_, _, err = readClassic(f, w, func(v variable) {
-			if v.inRecords {
+			if variables.Defined++; v.inRecords {
 				v.begin = sum(v.begin, product(max(records-1, 0), data.recordBytes))
 			}
 			if (!v.inRecords || records > 0) && sum(v.begin, v.bytes) <= f.Size() && !v.isUnwritten(f) {
-				variables++
+				variables.Filled++
 			}
 		})
 		return err

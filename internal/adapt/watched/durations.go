@@ -22,6 +22,8 @@ const (
 	unpackWait = 30 * time.Second
 	// checkWait is how long --check may take for one rank's files, and a second more for each checkPace bytes.
 	checkWait, checkPace = 10 * time.Minute, 1 << 20
+	// The store's rule is read again after the first of these while it is not known, and otherwise after the second.
+	ruleSoonest, ruleLatest = time.Second, time.Minute
 	// straysAfter lets one line of the log name the files that a program writes together.
 	straysAfter = 2 * time.Second
 )

@@ -68,7 +68,7 @@ func (s *Session) finish(ctx context.Context) error {
 	return nil
 }
 
-// saveNewest saves the newest set that is finished and whole. With ended, the program has exited with 0.
+// saveNewest saves the newest set that is finished and whole, after any that the rule names. With ended, the program has exited with 0.
 func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 	if s.naming == byRename {
 		return s.saveVersion(ctx, ended)
@@ -83,41 +83,72 @@ func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 		s.ledger.meet(c, present[c.key])
 	}
 	finished := s.finished(sets, ended)
+	for _, c := range finished {
+		s.ledger.entries[c.key].isFinished = true
+	}
 	if err := s.measure(ctx, finished); err != nil {
 		return err
 	} else if err := s.settleHeld(ctx, finished); err != nil {
 		return err
 	}
-	// The newest set that is sure is saved at once, and a later one is then copied.
+	// The sets that are sure are saved at once, and a later one is then copied.
 	unsure := slices.DeleteFunc(slices.Clone(finished), s.isSure)
-	last, err := s.saveOneOf(ctx, slices.DeleteFunc(finished, func(c set) bool { return !s.isSure(c) }))
+	last, err := s.saveSome(ctx, slices.DeleteFunc(finished, func(c set) bool { return !s.isSure(c) }))
 	if err == nil && last.kind != outage {
-		_, err = s.saveOneOf(ctx, unsure)
+		_, err = s.saveSome(ctx, unsure)
 	}
 	if err != nil {
 		return err
 	}
 	s.ledger.noteRemoved(present)
 	s.notePartial(sets, ended)
+	s.noteOverdue()
 	return nil
 }
 
-// saveOneOf tries finished sets, newest first, until one is saved or held. It returns the last objection.
-func (s *Session) saveOneOf(ctx context.Context, finished []set) (against objection, err error) {
-	for _, c := range finished {
-		if isPast := s.ledger.entries[c.key] == nil; isPast || s.held != nil {
-			break
+// saveSome takes finished sets, newest first. It saves those that the rule names, and then the newest that it can.
+// It stops at one that is held, and returns the last objection.
+func (s *Session) saveSome(ctx context.Context, finished []set) (against objection, err error) {
+	tried := map[string]bool{}
+	try := func(c set) {
+		e := s.ledger.entries[c.key]
+		if isOver := err != nil || against.kind == outage || s.held != nil; isOver || e == nil || e.isTorn || tried[c.key] {
+			return
 		}
-		if c.step = max(s.step, 0) + int64(len(s.ledger.setsBefore(c.key))) + 1; s.naming == byStep {
-			c.step, _ = strconv.ParseInt(c.label, 10, 64) // 18 digits always fit
-		}
-		if against, err = s.save(ctx, c); err != nil || against.why == "" {
-			break
-		} else if s.ledger.object(c.key, against); against.kind == outage {
-			break
+		c.step, tried[c.key] = s.stepOf(c.key), true
+		if against, err = s.save(ctx, c); err == nil && against.why != "" {
+			s.ledger.object(c.key, against)
 		}
 	}
+	for _, c := range slices.Backward(finished) {
+		if s.ledger.entries[c.key] != nil && s.isNamed(c.key, s.step) {
+			try(c)
+		}
+	}
+	for _, c := range finished {
+		try(c)
+	}
 	return against, err
+}
+
+// stepOf returns the step that a set is saved under. Without {step}, that counts the sets.
+func (s *Session) stepOf(key string) int64 {
+	if s.naming != byStep {
+		return max(s.step, 0) + int64(len(s.ledger.setsBefore(key))) + 1
+	}
+	step, _ := strconv.ParseInt(s.ledger.entries[key].label, 10, 64) // 18 digits always fit
+	return step
+}
+
+// noteOverdue objects to the sets that still wait for a sign, though the program has gone on for long enough to give one.
+func (s *Session) noteOverdue() {
+	keys := s.ledger.sets()
+	for _, key := range keys[:max(len(keys)-hopeless, 0)] {
+		if e := s.ledger.entries[key]; e.against.why == "" && (!e.isFinished || s.held != nil && key > s.held.key) {
+			s.ledger.object(key, objection{why: "too few later sets have as many files, so some rank may still be writing; " +
+				"if each rank has its own, put {rank} in the pattern, and if whole sets differ so, give a command as --check"})
+		}
+	}
 }
 
 // measure notes the shapes of finished sets, until the job has a whole one. A check of their format does not notice a missing file.
@@ -194,11 +225,12 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 		return against, err
 	}
 	own := s.shapeOf(c.key, before)
-	if s.isSure(c) {
-		return s.commit(ctx, c, own)
+	if !s.isSure(c) {
+		s.holdBack(c, own)
+		return objection{}, nil
 	}
-	s.holdBack(c, own)
-	return objection{}, nil
+	s.held = &heldSet{c, own}
+	return s.commitHeld(ctx)
 }
 
 func writtenNs(files [][]slice) (newest int64) {
@@ -215,12 +247,7 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	o := order{Verb: commit, Step: c.step, Label: c.label, Read: s.resumed == readSet, Began: s.began, Foreign: !c.own, Paths: s.packed}
 	var loud bool
 	if o.Hold, loud = s.hold(); s.Prune {
-		o.Superseded = slices.Clone(s.prunable)
-		for _, key := range s.ledger.setsBefore(c.key) {
-			if e := s.ledger.entries[key]; e.own {
-				o.Superseded = append(o.Superseded, e.label)
-			}
-		}
+		o.Superseded = s.superseded(c.key)
 	}
 	if e := s.ledger.entries[c.key]; s.Saving != nil && e != nil && e.isSet {
 		if err := s.Saving(c.step, e.written); err != nil {
@@ -242,6 +269,7 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if s.step, s.whole, s.prunable = c.step, own, nil; c.own {
 		s.prunable = []string{c.label}
 	}
+	s.sayPassedOver(c)
 	s.ledger.saved(c.key)
 	_, err = s.ask(ctx, func(int) order { return order{Verb: release, Key: c.key, Superseded: o.Superseded} })
 	return objection{}, err

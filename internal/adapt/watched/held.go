@@ -6,8 +6,9 @@ import (
 )
 
 // A death closes files too, so a set that a rank still filled when it began the next looks finished once the rank has died.
-// A dead rank begins no further set. So unless --done or a check vouches for a set, it is committed only once two later ones
-// are begun. It is copied as soon as it is finished, since a program that keeps two sets deletes it at just that moment.
+// A dead rank begins no further set. So unless --done vouches for a set, it is committed only once two later ones are begun.
+// No check can stand in for that, since cells that were never filled may hold any value.
+// A set is copied as soon as it is finished, since a program that keeps two sets deletes it at just that moment.
 
 // heldSet has been copied, and waits for its commit.
 type heldSet struct {
@@ -15,17 +16,18 @@ type heldSet struct {
 	shape shape
 }
 
-// isSure reports whether a finished set cannot have been closed by a death, or is known to be whole even so.
+// isSure reports whether a finished set cannot have been closed by a death.
 // Where several ranks may share a part, only the number of its files shows that all of them live.
+// A command answers for that number, so if it keeps falling, one more later set will do instead.
 func (s *Session) isSure(c set) bool {
-	if s.ended || s.Done != "" || s.readsFiles() || s.naming == byRename {
+	if s.ended || s.Done != "" || s.naming == byRename {
 		return true
 	}
 	for p, count := range c.files {
 		if mayLag := p.Rank == "" && s.world.Several; !mayLag {
 			count = 1
 		}
-		if s.ledger.begunAfter(c.key, p, count) < 2 {
+		if s.ledger.begunAfter(c.key, p, count) < 2 && (!s.hasCommand() || s.ledger.begunAfter(c.key, p, 1) < 3) {
 			return false
 		}
 	}
@@ -55,18 +57,31 @@ func (s *Session) settleHeld(ctx context.Context, finished []set) error {
 	reports, err := s.ask(ctx, func(int) order { return order{Verb: confirm, Key: h.key} })
 	if err != nil {
 		return err
-	} else if s.objections(reports).why != "" {
+	} else if s.objections(reports).why != "" || s.ledger.hasGrown(h.set) {
 		return s.dropHeld(ctx)
 	}
 	if err := s.admit(); err != nil {
 		return err
 	}
-	s.held = nil
-	against, err := s.commit(ctx, h.set, h.shape)
+	against, err := s.commitHeld(ctx)
 	if against.why != "" {
 		s.ledger.object(h.key, against)
 	}
 	return err
+}
+
+// commitHeld takes a held set that is sure. One that may lack values stays held until a later set can tell.
+func (s *Session) commitHeld(ctx context.Context) (objection, error) {
+	h := s.held
+	against, isKnown, err := s.judgeByNext(ctx, h.key, h.shape)
+	if err != nil || !isKnown {
+		return objection{}, err
+	} else if against.why != "" {
+		s.ledger.entries[h.key].isTorn = true
+		return against, s.dropHeld(ctx)
+	}
+	s.held = nil
+	return s.commit(ctx, h.set, h.shape)
 }
 
 // confirm objects if the program has gone back to the set that is staged. It may have deleted or packed any of its files by now.

@@ -111,7 +111,8 @@ func (w *watcher) examine(path string) (s slice, err error) {
 			s = describe(path, info)
 			_, borrowed := w.matcher.linkAbove(path, true)
 			if s.Linked = borrowed || isLink(path); !w.hasCommand() {
-				s.Filled = formats.Filled(path)
+				counted := formats.CountVariables(path)
+				s.Defined, s.Filled = counted.Defined, counted.Filled
 			}
 			s.At = w.momentOf()
 			s.Holders, err = rights.Of(path, info)

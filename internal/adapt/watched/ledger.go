@@ -47,13 +47,16 @@ type ledger struct {
 }
 
 type entry struct {
-	label   string
-	isSet   bool         // it has had every pattern and rank
-	written time.Time    // since when
-	own     bool         // the launch wrote it, and did not just bring it in
-	files   map[part]int // the most that it has had
-	shape   shape
-	against objection
+	label      string
+	isSet      bool         // it has had every pattern and rank
+	written    time.Time    // since when
+	own        bool         // the launch wrote it, and did not just bring it in
+	files      map[part]int // the most that it has had
+	shape      shape
+	against    objection
+	told       bool // the log has had an objection
+	isFinished bool
+	isTorn     bool // the next set has shown that it lacks values
 }
 
 func (l *ledger) keys() []string { return slices.Sorted(maps.Keys(l.entries)) }
@@ -75,6 +78,7 @@ func (l *ledger) object(key string, against objection) {
 	e := l.entries[key]
 	if !against.quiet && against != e.against {
 		l.say(notSaved(e.label, against.why))
+		e.told = true
 	}
 	if e.against = against; l.since.IsZero() && against.kind != harmless || against.kind == outage {
 		l.since = time.Now()
@@ -90,6 +94,15 @@ func (l *ledger) setsBefore(key string) []string {
 	return where(l.sets(), func(other string) bool { return other < key })
 }
 
+func (l *ledger) setsAfter(key string) (count int) {
+	for later, e := range l.entries {
+		if later > key && e.isSet {
+			count++
+		}
+	}
+	return count
+}
+
 // begunAfter counts the labels after a key under which a part has begun so many files.
 func (l *ledger) begunAfter(key string, p part, files int) (labels int) {
 	for later, e := range l.entries {
@@ -98,6 +111,16 @@ func (l *ledger) begunAfter(key string, p part, files int) (labels int) {
 		}
 	}
 	return labels
+}
+
+// hasGrown reports whether a set has been seen with more files than these.
+func (l *ledger) hasGrown(c set) bool {
+	for p, count := range l.entries[c.key].files {
+		if count > c.files[p] {
+			return true
+		}
+	}
+	return false
 }
 
 // largestBefore returns the shape with the most files among the earlier sets that were measured, and that no check has failed.

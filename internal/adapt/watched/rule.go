@@ -123,6 +123,9 @@ func (s *Session) finished(sets []set, ended bool) (all []set) {
 			if c.outnumbered = c.outnumbered || count < closed[p]; later[p] > 0 || hasMarker {
 				closed[p] = max(closed[p], count)
 			}
+			if s.hasCommand() { // it answers for the number of files
+				count = 1
+			}
 			if p.Pattern < s.watches && later[p] < count {
 				c.proof, later[p] = unfinished, count
 				mayLag = mayLag || p.Rank == "" && s.world.Several && s.Done == ""

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/format/retention"
 )
 
 const seeds = 60
@@ -36,7 +38,7 @@ func TestNoLaunchStartsFromATornSet(t *testing.T) {
 	}
 }
 
-// With a command as its check, no set is held back. So a flaw in the rule for a finished set has nothing to hide behind.
+// No set is held back here, so a flaw in the rule for a finished set has nothing to hide behind.
 func TestNoLaunchOfACheckedJobStartsFromATornSet(t *testing.T) {
 	resumed := 0
 	for seed := range uint64(seeds / 3) {
@@ -44,7 +46,7 @@ func TestNoLaunchOfACheckedJobStartsFromATornSet(t *testing.T) {
 		if j.marks {
 			continue // --done holds nothing back either, so the test above has these
 		}
-		j.diesAtSave, j.patterns.Checker = true, sameSizes
+		j.diesAtSave, j.patterns.Checker, j.tamper = true, sameSizes, doubleNewest
 		require.Empty(t, j.run(), "seed %d, %+v", seed, j.habits)
 		resumed += j.resumed
 	}
@@ -56,14 +58,34 @@ func TestAHalfPurgedSetIsNoFirstCheckpoint(t *testing.T) { require.Empty(t, newT
 
 // A rank's death closes its files, and the Session goes on for as long as the job's script does.
 func TestNoSetThatADeathHasClosedIsSaved(t *testing.T) {
-	for seed := range uint64(seeds / 3) {
+	for seed := range uint64(seeds) {
 		j := newTrial(t, seed)
 		j.overlap()
 		require.Empty(t, j.run(), "seed %d, %+v", seed, j.habits)
 	}
 }
 
-// sameSizes is a check that vouches for any set with a whole one's sizes, so that the set is not held back.
+func TestNoCheckVouchesForASetThatADeathHasClosed(t *testing.T) {
+	for seed := range uint64(seeds / 3) {
+		j := newTrial(t, seed)
+		j.overlap()
+		j.patterns.Checker = sameSizes
+		require.Empty(t, j.run(), "seed %d, %+v", seed, j.habits)
+	}
+}
+
+// doubleNewest reports each set under an odd label just below its own as well, so that one later set counts as two.
+func doubleNewest(r *report) {
+	sets := r.Sets
+	r.Sets = maps.Clone(sets)
+	for _, c := range sets {
+		if step, _ := strconv.Atoi(c.Label); step > 0 && !c.Older {
+			r.Sets[stepKey(step-1)] = listed{Label: strconv.Itoa(step - 1), Files: c.Files, Older: true, Linked: true}
+		}
+	}
+}
+
+// sameSizes is a check that passes any set with a whole one's sizes.
 var sameSizes = fmt.Sprintf(`test $(cat "$@" | wc -c) = $((%d * ($# == 2 ? 2 : %d)))`, pieceBytes, modelRanks)
 
 // Each case hides from the Session what one part of the rule goes by.
@@ -88,8 +110,8 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 				}
 			}
 		}},
-		"no open writer":         {"is torn", func(j *trial) { j.processes, j.diesAtSave, j.patterns.Checker = nil, true, sameSizes }},
-		"the second later label": {"is torn", func(j *trial) { j.overlap(); j.patterns.Checker = sameSizes }},
+		"no open writer":         {"is torn", func(j *trial) { j.processes, j.diesAtSave, j.tamper = nil, true, doubleNewest }},
+		"the second later label": {"is torn", func(j *trial) { j.overlap(); j.tamper = doubleNewest }},
 		"the same sizes":         {"is torn", func(j *trial) { j.patterns.Checker = `true "$@"` }},
 		"the later record": {"the log is", func(j *trial) {
 			j.tamper = func(r *report) {
@@ -116,6 +138,7 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 type trial struct {
 	*program
 	patterns        Patterns
+	rule            string // the store's, if that is known
 	processes       []string
 	tamper          func(*report)
 	stored, pending [modelNodes]map[string][]byte
@@ -140,6 +163,7 @@ func newTrial(t *testing.T, seed uint64) *trial {
 	if j.patterns.Flushed = !j.buffers && coin(); j.marks {
 		j.patterns.Done = "own/done.{step}.{rank}"
 	}
+	j.rule = []string{"2", "2", "2,6steps:9", ""}[seed%4]
 	if j.hasInput {
 		j.patterns.StartFrom, j.patterns.Checker = "0", ""
 	}
@@ -194,6 +218,9 @@ func (j *trial) launch(run string, ordersLeft int) (from int, flaw string, err e
 	defer cancel()
 	s, err := NewSession(ctx, Config{Patterns: j.patterns, Run: run, Store: "/store", Ranks: modelRanks, Say: func(string) {}})
 	require.NoError(j, err)
+	if rule := retention.Stored(j.rule); j.rule != "" {
+		s.rule.Store(&rule)
+	}
 	var watchers []*watcher
 	for node := range modelNodes {
 		w := newWatcher()

@@ -9,9 +9,11 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/store"
 )
@@ -29,6 +31,8 @@ type Config struct {
 	// Saving, if set, is told when the program wrote the set that is about to be saved, which may be two intervals ago.
 	// An error keeps it from being saved.
 	Saving func(step int64, written time.Time) error
+	// ReadRule returns the store's rule for the checkpoints that it keeps, or "" if it has none yet.
+	ReadRule func(ctx context.Context) (string, error)
 	// Admit, if set, may refuse each save. It is told whether some of the files are on the nodes' own storage.
 	Admit func(onNodes bool) error
 	// Elsewhere, if set, fails if the program has written its files on other nodes than these. It is told the directories that these share.
@@ -61,19 +65,20 @@ type Session struct {
 	// ask gives each node its order, and returns their answers.
 	ask             func(ctx context.Context, orderFor func(node int) order) ([]report, error)
 	arrived         chan arrival
-	parting         chan report // has room for all, so it outlives the context
-	deafen          func()      // to all other reports
-	stirred         bool        // some node's sets have changed since the last look
-	ended           bool        // the program has exited with 0
-	shared          []string    // directories
-	moved           []string    // aside, before the launch
-	step            int64       // of the newest checkpoint, or -1
-	began, lasted   int64       // the step that was restored, and how many sets the launch that saved it had written
-	world           world       // as last reported
-	whole           shape       // of the newest checkpoint, or else of the starting set
-	prunable        []string    // the labels of that checkpoint, and of the sets before it that may be left
-	held            *heldSet    // while one waits for its commit
-	packed          []string    // the outputs that have been read since the set that is staged
+	parting         chan report                    // has room for all, so it outlives the context
+	deafen          func()                         // to all other reports
+	stirred         bool                           // some node's sets have changed since the last look
+	ended           bool                           // the program has exited with 0
+	shared          []string                       // directories
+	moved           []string                       // aside, before the launch
+	step            int64                          // of the newest checkpoint, or -1
+	began, lasted   int64                          // the step that was restored, and how many sets the launch that saved it had written
+	world           world                          // as last reported
+	whole           shape                          // of the newest checkpoint, or else of the starting set
+	prunable        []string                       // the labels of that checkpoint, and of the sets before it that may be left
+	held            *heldSet                       // while one waits for its commit
+	packed          []string                       // the outputs that have been read since the set that is staged
+	rule            atomic.Pointer[retention.Rule] // nil until it is known
 	ledger          ledger
 	fixed           fixed
 	bare            map[located]bareLines
@@ -118,6 +123,9 @@ func NewSession(ctx context.Context, c Config) (*Session, error) {
 		case s.arrived <- arrival{numbers[node], r}:
 		case <-ctx.Done():
 		}
+	}
+	if c.ReadRule != nil {
+		go s.followRule(ctx)
 	}
 	known := func(node string) bool { _, ok := numbers[node]; return ok }
 	for link := range links {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"halyard.example/kedge/internal/adapt/formats"
 	"halyard.example/kedge/internal/base/errcode"
 )
 
@@ -57,11 +58,11 @@ func (sh shape) files() (count int) {
 	return count
 }
 
-func (sh shape) filled() (variables int) {
+func (sh shape) variables() (all formats.Variables) {
 	for _, f := range slices.Concat(slices.Collect(maps.Values(sh))...) {
-		variables += f.Filled
+		all.Defined, all.Filled = all.Defined+f.Defined, all.Filled+f.Filled
 	}
-	return variables
+	return all
 }
 
 func (sh shape) parts() []part {
@@ -95,27 +96,43 @@ func (s *Session) differences(own, like shape) (less, more string) {
 
 // unfilled says how a set has the values of fewer NetCDF variables than another.
 func unfilled(p Patterns, own, like shape) string {
-	if has, had := own.filled(), like.filled(); has < had && !p.hasCommand() {
+	if has, had := own.variables().Filled, like.variables().Filled; has < had && !p.hasCommand() {
 		return fmt.Sprintf("it has the values of %d variables, and an earlier set of %d", has, had)
 	}
 	return ""
 }
 
-// judgeValues tells a writer that died from a field that has come to be masked everywhere. That lasts, or the program exits with 0.
-func (s *Session) judgeValues(c set, own, like shape) objection {
-	why := unfilled(s.Patterns, own, like)
-	if why != "" && own.bytes() < like.bytes() {
-		return objection{why: why + "; if whole sets differ so, give a command as --check", kind: short}
-	} else if why == "" || c.proof == exited {
-		return objection{}
+// judgeVariables refuses a set that is smaller than another because its writer has not defined all of its variables.
+func (s *Session) judgeVariables(own, like shape) objection {
+	if has, had := own.variables().Defined, like.variables().Defined; has < had && own.bytes() < like.bytes() && !s.hasCommand() {
+		return objection{why: fmt.Sprintf("it has %d variables, and an earlier set %d; if whole sets differ so, give a command as --check", has, had), kind: short}
 	}
-	s.ledger.entries[c.key].shape = own
-	for key, e := range s.ledger.entries {
-		if key != c.key && e.shape != nil && e.shape.filled() == own.filled() {
-			return objection{}
+	return objection{}
+}
+
+// judgeByNext takes a set that is otherwise whole. A variable that its writer never came to looks like one that
+// is masked everywhere, or has no record, as when ice has melted. But that lasts, so the next set has no more values.
+func (s *Session) judgeByNext(ctx context.Context, key string, own shape) (against objection, isKnown bool, err error) {
+	like := s.whole
+	if like == nil {
+		like = s.ledger.largestBefore(key)
+	}
+	why := unfilled(s.Patterns, own, like)
+	if why == "" || s.naming == byRename {
+		return against, true, nil
+	}
+	for _, later := range where(s.ledger.sets(), func(other string) bool { return other > key && s.ledger.entries[other].isFinished }) {
+		files, unread, err := s.inspect(ctx, later)
+		if err != nil {
+			return against, false, err
+		} else if next := s.shapeOf(later, files); unread.why == "" && next.files() > 0 {
+			if next.variables().Filled > own.variables().Filled {
+				against = objection{why: why + ", and the next has more again, so its writer may have failed", kind: short}
+			}
+			return against, true, nil
 		}
 	}
-	return objection{why: why + ", so only another like it can show that it is whole", kind: harmless}
+	return against, s.ended, nil
 }
 
 func (s *Session) title(p part) string {
@@ -160,7 +177,7 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 		like, whose = s.ledger.largestBefore(c.key), "an earlier set"
 	}
 	if less, _ := s.differences(own, like); less == "" {
-		if against := s.judgeValues(c, own, like); against.why != "" {
+		if against := s.judgeVariables(own, like); against.why != "" {
 			return against, nil
 		}
 	}

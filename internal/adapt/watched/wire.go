@@ -131,9 +131,10 @@ type slice struct {
 	Mode       fs.FileMode     `json:"mode"`
 	ModifiedNs int64           `json:"modified_ns"`
 	Holders    *rights.Holders `json:"holders,omitempty"`
-	Marker     bool            `json:"marker,omitempty"` // only --done names it
-	Linked     bool            `json:"linked,omitempty"` // it was reached through a link in the set
-	Filled     int             `json:"filled,omitempty"` // how many variables it has values for, in a format that tells
+	Marker     bool            `json:"marker,omitempty"`  // only --done names it
+	Linked     bool            `json:"linked,omitempty"`  // it was reached through a link in the set
+	Defined    int             `json:"defined,omitempty"` // how many variables it has, in a format that tells
+	Filled     int             `json:"filled,omitempty"`  // and how many it has values for
 	Inode      uint64          `json:"-"`
 	Text       string          `json:"-"` // all that a link holds
 	At         moment          `json:"-"` // of a fixed name
