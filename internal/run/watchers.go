@@ -2,7 +2,6 @@ package run
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -45,8 +44,9 @@ const watchFailure = "--watch: "
 
 // roster remembers a watched job's launches.
 type roster struct {
-	names     []string    // of the nodes that have run the program
-	wasKilled atomic.Bool // a signal has ended the last launch's program, so no link was the cause
+	names       []string // of the nodes that have run the program
+	hasRestored atomic.Bool
+	wasKilled   atomic.Bool // a signal has ended the last launch's program, so no link was the cause
 }
 
 // note takes a launch, and reports whether it lacks a node that may still have ranks.
@@ -97,7 +97,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 	if !s.slurm.AwaitOrphans(ctx, s.NodeWait) {
 		return failed(errcode.New(errcode.Unsafe, "Slurm could not be told to end the last launch, whose ranks may still write; run again in a new allocation"))
 	}
-	if err := s.startWatchers(w, p, append(slices.Clip(env), fmt.Sprint(watched.AfterFinishVariable, "=", s.afterFinish))); err != nil {
+	if err := s.startWatchers(w, p, env); err != nil {
 		return failed(err)
 	}
 	files, err := store.Open(s.Store)
@@ -108,6 +108,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 	lookouts, ended := s.postLookouts(ctx, p, env), ctx.Done()
 	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.Run, Store: s.Store, Files: files, Ranks: len(p.ByRank()),
 		NodeWait: s.NodeWait, Nodes: w.nodes, Admit: s.admitSet, Elsewhere: lookouts.check, Turn: s.turn(), LostNodes: lostNodes,
+		UsersTurn: !s.roster.hasRestored.Load(), AfterFinish: s.afterFinish,
 		Unhidden: p.LastTry && !s.roster.wasKilled.Load(),
 		Saving:   func(step int64, written time.Time) error { return s.noteSaving(ended, watchedSet{step, written}) },
 		ReadRule: func(ctx context.Context) (string, error) { return stored.Rule(ctx, files) },
@@ -121,6 +122,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 		return failed(err)
 	}
 	w.reading = true
+	s.roster.hasRestored.Store(true)
 	s.localOutputs.Store(session.HasLocalOutputs())
 	program, err := s.startProgram(p, slices.Concat(env, restored))
 	if err != nil {

@@ -30,7 +30,9 @@ int kdg_fill_run_file(struct run_file *b, struct mark mark, char *text) {
   if (b->t.keeper && b->t.live && b->feed.running) code = end_feed(b, text);
   if (!code && b->t.keeper && !(code = kdg_fill_from_versions(b, text))) code = kdg_renew_spare(b, text);
   if (!code && !b->t.settled && !kdg_stamp_run(b)) code = kdg_output_error(text, "stamp", b->name);
-  return code || !b->fed ? code : kdg_restart_feed(b, text);
+  if (code || !b->fed) return code;
+  b->feed.from_start = !b->t.live && mark.bytes && b->seed <= 0 && !kdg_has_been_fed(b);
+  return kdg_restart_feed(b, text);
 }
 
 /* No verdict holds the other ranks back while the keeper copies. It makes the spare last. */

@@ -207,9 +207,7 @@ static bool is_finish_of(const struct finish *f, bool moved, const struct run_fi
   return moved && !strcmp(basename(f->name), basename(b->name)) && !kdg_mark_output(access(b->aside, F_OK) ? b->place : b->aside, f->mark.bytes, &now, why) && now.sum == f->mark.sum;
 }
 
-/* The user may have moved the file away, which then begins anew. */
 static void take_others_mark(const kedge_t *k, struct output *o) {
-  if (!k->outputs->saved_finishes.count || (access(o->run_file->aside, F_OK) && (o->run_file->fed || access(o->run_file->place, F_OK)))) return;
   FOR_ITEMS(saved, &k->outputs->saved_finishes) {
     const struct finishes list = {saved->text, saved->bytes};
     bool moved = next_finish(&list, NULL) && !has_stayed(k, next_finish(&list, NULL));

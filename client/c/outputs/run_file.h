@@ -56,6 +56,7 @@ struct feed {
   struct mark seen;      /* the program's file, when it was last measured */
   bool unproven;         /* the program did not have it open at the restore, and has yet to show that it appends: see trial.c */
   int64_t written_before; /* by this process to any file, at the restore; or -1 */
+  bool from_start;       /* the output begins with this launch, so nothing that the program has written is skipped */
   bool rewritten;        /* it has been refused for that, which later rows could hide */
   bool running;          /* its note has been made */
   int fd;                /* of that file, while a copy is unfinished */
@@ -281,6 +282,7 @@ uint64_t kdg_sum_of_start(const struct run_file *b, int fd, int64_t bytes);
 int64_t kdg_start_of_news(int64_t common, int64_t saved);
 bool kdg_is_fed_file(const struct run_file *b, const struct stat *info);
 /* Has all that the program writes from now on follow what the run's file holds. */
+bool kdg_has_been_fed(const struct run_file *b);
 int kdg_restart_feed(struct run_file *b, char *text);
 int kdg_note_feed(struct run_file *b, char *text);
 int64_t kdg_restored_bytes(const struct run_file *b); /* as that note says, for any rank; or 0 */

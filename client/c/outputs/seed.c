@@ -32,11 +32,14 @@ int64_t kdg_seed_bytes(const struct run_file *b) {
 }
 
 /* A run of this launch has taken the output over once it has a note of its feed. */
-int64_t kdg_unused_seed_bytes(const struct run_file *b) {
+bool kdg_has_been_fed(const struct run_file *b) {
   char run[RUN_DIGITS + 1], note[RUN_FILE_PATH_BYTES];
+  return kdg_has_own_entry(b->aside) && kdg_linked_run(b, b->aside, run) && kdg_has_own_entry(kdg_run_entry(b, run, ".fed", note));
+}
+
+int64_t kdg_unused_seed_bytes(const struct run_file *b) {
   int64_t bytes = kdg_seed_bytes(b);
-  if (bytes == NO_SEED || !kdg_has_own_entry(b->aside) || !kdg_linked_run(b, b->aside, run)) return bytes;
-  return kdg_has_own_entry(kdg_run_entry(b, run, ".fed", note)) ? NO_SEED : bytes;
+  return bytes == NO_SEED || kdg_has_been_fed(b) ? NO_SEED : bytes;
 }
 
 bool kdg_forget_seed(const struct run_file *b) { return !unlink(b->seed_note) || errno == ENOENT; }

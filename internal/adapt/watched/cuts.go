@@ -40,6 +40,7 @@ type cursor struct {
 // searches spares an output from being read twice.
 type searches struct {
 	launched int64 // its size when the launch began
+	found    stamp // and its stamp, if it had this name
 	cursors  map[string]cursor
 }
 
@@ -77,7 +78,7 @@ func (w *watcher) findCut(path, key string) (c cut, err error) {
 	}
 	known := w.searches[path]
 	if known.cursors == nil {
-		known = searches{w.rotations.launchedAs(path), map[string]cursor{}}
+		known = searches{launched: w.rotations.launchedAs(path), cursors: map[string]cursor{}}
 		w.searches[path] = known
 	}
 	at, o := known.from(path, key), fileOf(w.matcher, path)
@@ -155,7 +156,8 @@ func (w *watcher) findCuts(key string) (r report, err error) {
 			return r, err
 		} else if err == nil {
 			c.Span = w.spans.of(w.matcher, path, c.Proven)
-			if r.Cuts[path] = c; !c.Proven {
+			c.Span.Idle = c.Span.First == "" && stampOf(path) == w.searches[path].found
+			if r.Cuts[path] = c; !c.Proven && !c.Span.Idle { // an idle file may have been made ahead of its time
 				w.unproven[path] = mark{Bytes: c.Offset}
 			}
 		} else if !errors.Is(err, fs.ErrNotExist) {

@@ -20,15 +20,19 @@ type departures struct {
 	dirs    map[int]string // by inotify's number
 
 	mu      sync.Mutex
-	living  map[string][]string // the outputs that were begun here, and the keys of the sets since
-	left    map[string][]string // by a set's key: those that have left their names after it
-	renamed map[string]string   // the outputs that the launch began with, by their new names
-	leaving string              // the output of the last event, if that was the first half of a rename
+	living  map[string][]string       // the outputs that were begun here, and the keys of the sets since
+	left    map[string][]string       // by a set's key: those that have left their names after it
+	renamed map[string]string         // the outputs that the launch began with, by their new names
+	heard   int                       // how many events there have been, which dates the next two
+	made    map[string]int            // the living outputs
+	setMade map[string]map[string]int // by key and rank: the last of a set's files
+	leaving string                    // the output of the last event, if that was the first half of a rename
 }
 
 // hearDepartures tells of each new output, so that the watcher can hold it at once.
 func hearDepartures(m matcher, begun chan<- struct{}) (d *departures, err error) {
-	d = &departures{matcher: m, dirs: map[int]string{}, living: map[string][]string{}, left: map[string][]string{}, renamed: map[string]string{}}
+	d = &departures{matcher: m, dirs: map[int]string{}, living: map[string][]string{}, left: map[string][]string{}, renamed: map[string]string{},
+		made: map[string]int{}, setMade: map[string]map[string]int{}}
 	if d.events, err = newEvents(); err != nil {
 		return nil, err
 	}
@@ -65,25 +69,32 @@ func (d *departures) catchUp() (isBegun bool) {
 		} else if source != "" && mask&unix.IN_MOVED_TO != 0 {
 			d.renamed[path] = source
 		}
-		if !hasCome {
+		if d.heard++; !hasCome {
 			for _, key := range d.living[path] {
 				d.left[key] = append(d.left[key], path)
 			}
 			delete(d.living, path)
+			delete(d.made, path)
 			delete(d.renamed, path)
 		} else if isOutput {
-			d.living[path], isBegun = nil, true
+			d.living[path], d.made[path], isBegun = nil, d.heard, true
 		} else if n, _ := d.matcher.parse(path); n.key != "" {
-			d.noteSet(n.key)
+			d.noteSet(n)
 		}
 	})
 	return isBegun
 }
 
-func (d *departures) noteSet(key string) {
+func (d *departures) noteSet(n name) {
+	if d.setMade[n.key] == nil {
+		d.setMade[n.key] = map[string]int{}
+	}
+	if !n.marker {
+		d.setMade[n.key][n.rank] = d.heard
+	}
 	for output, keys := range d.living {
-		if !slices.Contains(keys, key) {
-			d.living[output] = append(keys, key)
+		if !slices.Contains(keys, n.key) {
+			d.living[output] = append(keys, n.key)
 		}
 	}
 }
@@ -113,6 +124,7 @@ func (d *departures) release(floor string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	maps.DeleteFunc(d.left, func(key string, _ []string) bool { return key <= floor })
+	maps.DeleteFunc(d.setMade, func(key string, _ map[string]int) bool { return key <= floor })
 	for output, keys := range d.living {
 		d.living[output] = where(keys, func(key string) bool { return key > floor })
 	}
@@ -121,9 +133,10 @@ func (d *departures) release(floor string) {
 // reinspect describes a set again, and has the outputs marked. The program cannot be asked to write a lost file's rows again once it has ended.
 func (s *Session) reinspect(ctx context.Context, c set, lengths []map[string]int64) (files [][]slice, against objection, err error) {
 	reports, err := s.ask(ctx, func(i int) order { return order{Verb: reinspect, Key: c.key, Lengths: lengths[i]} })
-	against, s.packed = s.objections(reports), nil
+	against, s.packed, s.later = s.objections(reports), nil, nil
 	for node, r := range reports {
 		s.packed = append(s.packed, where(r.Packed, func(output string) bool { return !slices.Contains(s.packed, output) })...)
+		s.later = append(s.later, where(r.Later, s.isShared)...)
 		for _, output := range r.Left {
 			if isHeld := slices.Contains(reports[s.carer(node, output)].Held, output); !isHeld && against.why == "" && c.proof != exited {
 				against.why = "the program has begun " + output + " and moved it away before Kedge could open it, so a restore could not put its rows back"

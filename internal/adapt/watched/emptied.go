@@ -52,7 +52,7 @@ func (r *rotations) noteEmptied(key string) {
 			s.emptied[output] = m
 		} else if stampOf(output).ModifiedNs < beganNs && beganNs < math.MaxInt64 {
 			continue
-		} else if w.packers == nil && w.observing && isMadeBy(output, beganNs) {
+		} else if w.packers == nil && w.observing && bornNs(output) <= beganNs { // a node that cannot listen must doubt every older file
 			s.emptied[output] = mark{}
 		} else {
 			s.rowless = append(s.rowless, output)
@@ -72,8 +72,7 @@ func (s *spares) withPacked(read []string) marks {
 
 // chooseEmptied settles the mark of such an output for a restore. A month that its user has put back once is put back at every launch.
 func chooseEmptied(w *watcher, saved marks, key, output string, begins mark) error {
-	dir, _ := sparesDir(output)
-	spares, _ := sparesIn(dir) // the mending reports what cannot be read
+	spares, _ := sparesOf(output) // the mending reports what cannot be read
 	missed, gone, sources := signOf(output, "missed", begins), signOf(output, "gone", mark{}), []string{output}
 	if exists(missed) {
 		sources = append(sources, spares...)

@@ -27,7 +27,7 @@ type endings struct {
 
 // signOf is a directory, since the spares' directory has no files.
 func signOf(output, kind string, m mark) string {
-	dir, _ := sparesDir(output) // the restore reports a name that leads nowhere
+	dir := sparesDirs(output)[0]
 	return filepath.Join(dir, "..", fmt.Sprintf(".%s-%016x", kind, xxh3.HashString(fmt.Sprint(filepath.Base(dir), m.Bytes, m.Sum))))
 }
 
@@ -52,8 +52,7 @@ func endedAt(w *watcher, key string) marks {
 func (e *endings) choose(w *watcher, saved marks, key string) error {
 	e.months = map[string]*spare{}
 	for output, month := range w.saved.Ended {
-		dir, _ := sparesDir(output)
-		paths, _ := sparesIn(dir) // the mending reports what cannot be read
+		paths, _ := sparesOf(output) // the mending reports what cannot be read
 		at, gone := slices.IndexFunc(paths, month.describes), signOf(output, "gone", mark{})
 		switch {
 		case !w.matcher.isOutput(output):

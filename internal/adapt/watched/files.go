@@ -41,6 +41,15 @@ func clockAt(sign string) (nowNs int64, err error) {
 
 func exists(path string) bool { return stampOf(path) != stamp{} }
 
+// mountOf tells where a path lies, or would lie if it were made. Before Linux 5.8 it tells only the device.
+func mountOf(path string) [3]uint64 {
+	var x unix.Statx_t
+	for unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &x) != nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+	}
+	return [3]uint64{uint64(x.Dev_major), uint64(x.Dev_minor), x.Mnt_id}
+}
+
 // walk visits what lies in dir, and goes into each entry for which visit returns true.
 // Something that the program removes meanwhile is left out.
 func walk(dir string, visit func(path string, e fs.DirEntry) (enter bool)) error {

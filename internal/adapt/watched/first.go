@@ -168,7 +168,7 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 		replaced := existed && old.Bytes > 0 && old != m && !old.describes(output)
 		if replaced && w.brought == "" && before.WriterOf(output, w.Turn) == firststart.Job {
 			now.Marks[output], w.begunAnew = old, append(w.begunAnew, output)
-		} else if replaced || old.Bytes == m.Bytes {
+		} else if replaced || old.Bytes == m.Bytes && (existed || before.WriterOf(output, w.Turn) != firststart.Job) {
 			continue
 		} else if w.brought != "" {
 			return nil, refuse("an earlier run saved nothing, and both %s and %s have changed since it began, so it is not known where that output should end", w.brought, output)

@@ -244,7 +244,7 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if err := s.lookElsewhere(ctx); err != nil {
 		return objection{}, err
 	}
-	o := order{Verb: commit, Step: c.step, Label: c.label, Read: s.resumed == readSet, Began: s.began, Foreign: !c.own, Paths: s.packed}
+	o := order{Verb: commit, Step: c.step, Label: c.label, Read: s.resumed == readSet, Began: s.began, Foreign: !c.own, Paths: s.packed, Later: s.later}
 	var loud bool
 	if o.Hold, loud = s.hold(); s.Prune {
 		o.Superseded = s.superseded(c.key)

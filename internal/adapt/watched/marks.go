@@ -168,7 +168,7 @@ func (w *watcher) rewind(all marks) (notes []string, err error) {
 		}
 	}
 	if errors.Is(err, client.ErrMismatch) {
-		err = errcode.New(errcode.Mismatch, "%w", err)
+		err = errcode.New(errcode.Mismatch, "%w. To begin an output anew, also make the file NAME%s", err, anewSuffix)
 	}
 	return notes, err
 }

@@ -2,6 +2,7 @@ package watched
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // mender leaves the outputs in one node's care as they were at their marks, with no spare of an earlier launch.
@@ -27,9 +29,12 @@ func (m *mender) restore(key string, covered func(path string) bool) error {
 	sizes, err := w.ownOutputs()
 	outputs := slices.Concat(slices.Collect(maps.Keys(sizes)), slices.Collect(maps.Keys(m.marks)))
 	for _, dir := range where(w.matcher.output.dirs(), w.cares) {
-		entries, _ := os.ReadDir(filepath.Join(dir, sparesName)) // there may be none
-		for _, e := range entries {
-			outputs = append(outputs, filepath.Join(dir, e.Name()))
+		real, _ := vfs.Real(dir) // the listing has reported one that leads nowhere
+		for _, root := range sparesRoots(real) {
+			entries, _ := os.ReadDir(root) // there may be none
+			for _, e := range entries {
+				outputs = append(outputs, filepath.Join(dir, e.Name()))
+			}
 		}
 	}
 	for _, output := range where(sorted(outputs), w.matcher.isOutput) {
@@ -44,10 +49,14 @@ func (m *mender) restore(key string, covered func(path string) bool) error {
 		return err
 	} else if err := m.say(w.rewind(m.marks)); err != nil {
 		return err
+	} else if err := m.moveEmptyAside(); err != nil {
+		return err
 	} else if err := m.clear(); err != nil {
 		return err
+	} else if err := w.trials.begin(key); err != nil {
+		return err
 	}
-	return m.say(w.trials.begin(key))
+	return m.useUpWords()
 }
 
 func (m *mender) say(notes []string, err error) error {
@@ -58,20 +67,26 @@ func (m *mender) say(notes []string, err error) error {
 // mend puts a spare in the place of an output that lacks its saved rows.
 func (m *mender) mend(output string) error {
 	refreshName(output) // another node may have packed it
-	dir, err := sparesDir(output)
-	if err != nil || inArchive(dir) {
+	real, err := realOutput(output)
+	if err != nil || inArchive(real) {
 		return err
-	} else if err := adoptOldSpares(output, dir); err != nil || !exists(dir) {
+	} else if err := adoptOldSpares(output, real); err != nil {
 		return err
 	}
-	paths, err := sparesIn(dir)
-	if saved := m.marks[output]; err == nil && saved.Bytes > 0 && !saved.describes(output) {
+	paths, err := sparesOf(output)
+	saved, isAnew := m.marks[output], false
+	if err == nil && saved.Bytes > 0 {
+		isAnew, err = m.beginsAnew(output, saved)
+	}
+	if isAnew {
+		m.marks[output] = mark{Bytes: client.NoOutput}
+		m.notes = append(m.notes, fmt.Sprintf("found the output %s moved away, so it begins anew without the %d bytes that the checkpoint counts", output, saved.Bytes))
+	} else if err == nil && saved.Bytes > 0 && !saved.describes(output) {
 		if i := slices.IndexFunc(paths, saved.describes); i >= 0 {
-			err = m.putBack(paths[i], output)
+			err = m.putBack(paths[i], output, real)
 			paths = slices.Delete(paths, i, i+1)
-		} else if !exists(output) {
-			err = errcode.New(errcode.Mismatch, "%s is gone, and no spare has its saved rows, so the program might pack or rename it without them; "+
-				"put back the file that had this name at the checkpoint, or remove %s to begin it anew", output, dir)
+		} else if !exists(output) && !hasCuts(output) {
+			err = m.node.errGone(output)
 		}
 	}
 	for _, path := range paths {
@@ -81,19 +96,30 @@ func (m *mender) mend(output string) error {
 		whole, _, unread := markOf(path, stampOf(path).Bytes)
 		m.redundant[path] = unread == nil && (whole.Bytes == 0 || whole.describes(output))
 	}
-	if exists(output) {
-		m.present = append(m.present, dir)
+	if exists(output) || isAnew {
+		m.present = append(m.present, sparesDirs(output)...)
 	}
 	return err
 }
 
-func (m *mender) putBack(path, output string) error {
-	w, real := m.node, besideSpares(filepath.Dir(path), filepath.Base(filepath.Dir(path)))
+func (m *mender) putBack(path, output, real string) error {
+	w := m.node
 	if err := cmp.Or(m.say(w.moveAside(map[string][]string{"": where([]string{real}, exists)})), w.checkCurrent()); err != nil {
 		return err
 	}
 	w.movedAside = append(w.movedAside, output)
 	return m.say([]string{"put back the saved rows of " + output + ", which had been emptied, replaced or moved away"}, os.Rename(path, real))
+}
+
+// moveEmptyAside takes the empty outputs that did not exist at the set, which a rewind leaves. A program may insist on a new file.
+func (m *mender) moveEmptyAside() error {
+	w, empty := m.node, []string{}
+	for path, at := range m.marks {
+		if at.Bytes == client.NoOutput && w.matcher.isOutput(path) && exists(path) && stampOf(path).Bytes == 0 && !isLink(path) && (!w.AfterFinish || !w.UsersTurn) {
+			empty = append(empty, path)
+		}
+	}
+	return m.say(w.moveAside(map[string][]string{"": empty}))
 }
 
 // clear follows the rewind, which has kept all that it cut. An output that was gone keeps its empty directory.

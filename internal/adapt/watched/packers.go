@@ -133,10 +133,3 @@ func (p *packers) close() {
 		p.events.Close()
 	}
 }
-
-// isMadeBy is for a node that cannot listen, and so must doubt every file that is older than a set. It is true if that is not recorded.
-func isMadeBy(path string, ns int64) bool {
-	var x unix.Statx_t
-	unseen := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &x)
-	return unseen != nil || x.Mask&unix.STATX_BTIME == 0 || time.Unix(x.Btime.Sec, int64(x.Btime.Nsec)).UnixNano() <= ns
-}

@@ -136,7 +136,7 @@ func compilePattern(text string) (pattern, error) {
 // isOurs reports whether a name is one of those that Kedge keeps for itself.
 func isOurs(base string) bool {
 	return strings.HasPrefix(base, ".kedge-") || strings.HasPrefix(base, asidePrefix) || strings.HasPrefix(base, livePrefix) ||
-		strings.HasSuffix(base, cutsSuffix)
+		strings.HasSuffix(base, cutsSuffix) || strings.HasSuffix(base, anewSuffix)
 }
 
 const cutsSuffix = ".kedge-cuts"
@@ -144,8 +144,12 @@ const cutsSuffix = ".kedge-cuts"
 // isCut reports whether Kedge has cut a file from an output. The program's own may have such a name, but no list of cuts.
 func isCut(path string) bool {
 	output, is := strings.CutSuffix(strings.TrimRight(path, "0123456789"), ".cut-")
+	return is && hasCuts(output)
+}
+
+func hasCuts(output string) bool {
 	dir, base := filepath.Split(output)
-	return is && (exists(dir+"."+base+cutsSuffix) || exists(output+cutsSuffix))
+	return exists(dir+"."+base+cutsSuffix) || exists(output+cutsSuffix)
 }
 
 func (p pattern) match(path string) (n name, ok bool) {

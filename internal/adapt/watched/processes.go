@@ -34,15 +34,12 @@ func processesOf(run string) []string {
 	})
 }
 
-// AfterFinishVariable is "true" for a watcher whose store's last `kedge run` finished. What that has left running is the user's business.
-const AfterFinishVariable = "KEDGE_AFTER_FINISH"
-
 // endLeftovers kills what earlier launches on this store have left running on the node, by whichever `kedge run`.
 // Their runs have been replaced by now, but nothing else keeps them from the files.
 func (w *watcher) endLeftovers() {
 	inherited := os.Getenv(runVariable) // a job's script may have started this one
 	prefix := ""
-	if os.Getenv(AfterFinishVariable) == "true" {
+	if w.AfterFinish { // what that run has left running is the user's business
 		prefix = w.ownLaunches()
 	}
 	leftovers.End(func(p leftovers.Process) bool {

@@ -69,6 +69,7 @@ func (r *rotations) cover(key string) (against string, err error) {
 	}
 	r.node.spares.ended = endedAt(r.node, key)
 	r.noteEmptied(key)
+	r.noteLater(key)
 	return against, nil
 }
 

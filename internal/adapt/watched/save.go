@@ -130,9 +130,11 @@ func (w *watcher) discard() {
 
 func (w *watcher) commit(o order) (report, error) {
 	defer w.discard()
+	emptied := w.spares.withPacked(o.Paths)
+	w.spares.leaveOutLater(o.Later)
 	saved := record{Version: recordVersion, Patterns: savedPatterns{w.Restart, w.OutputFiles()}, Step: o.Step, Label: o.Label,
 		Slices: w.staged.slices, Dirs: w.staged.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: w.spares.marks, Ended: w.spares.ended,
-		Emptied: w.spares.withPacked(o.Paths), Superseded: o.Superseded}
+		Emptied: emptied, Superseded: o.Superseded}
 	if saved.Model.Read = o.Read; !w.Flushed && !w.spares.needless {
 		saved.Finished = w.unproven
 	}

@@ -30,6 +30,7 @@ type seriesID struct {
 type span struct {
 	First, Last string // Last is left out if the file has a later record than the set
 	File        fileID
+	Idle        bool // it has no record, and the launch has not changed it
 	read        stamp
 }
 
@@ -130,5 +131,6 @@ func (all series) goesOnTo(file located, rows span) {
 
 func (all series) isFinished(file located, rows span) bool {
 	next := all.newest[all.idOf(file)]
-	return rows.First != "" && rows.Last != "" && rows.First < next && rows.Last <= next && !all.open[rows.File]
+	isBehind := rows.First != "" && rows.Last != "" && rows.First < next && rows.Last <= next
+	return (isBehind || rows.Idle && next != "") && !all.open[rows.File]
 }

@@ -39,7 +39,10 @@ type Config struct {
 	Elsewhere func(ctx context.Context, shared []string) error
 	Turn      firststart.Turn
 	LostNodes bool // ranks of an earlier launch may live on where no watcher can end them
-	Unhidden  bool // the outputs keep their plain names even so, since the program may be failing at the links
+	// UsersTurn says that no launch has started the program since the user last could have changed its files.
+	UsersTurn   bool
+	AfterFinish bool // the store's last `kedge run` finished
+	Unhidden    bool // the outputs keep their plain names even so, since the program may be failing at the links
 }
 
 // Node is where a watcher runs, as Serve under that name. Nodes may share a Link.
@@ -78,6 +81,7 @@ type Session struct {
 	prunable        []string                       // the labels of that checkpoint, and of the sets before it that may be left
 	held            *heldSet                       // while one waits for its commit
 	packed          []string                       // the outputs that have been read since the set that is staged
+	later           []string                       // and the shared ones that have been made since
 	rule            atomic.Pointer[retention.Rule] // nil until it is known
 	ledger          ledger
 	fixed           fixed
@@ -251,7 +255,8 @@ func (s *Session) carer(node int, path string) int {
 func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	job := ownerOf(s.Store, s.Restart)
 	_, err = s.ask(ctx, func(i int) order {
-		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait, job, s.Turn, s.Nodes[i].Name, s.LostNodes}}
+		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait, job, s.Turn, s.Nodes[i].Name,
+			s.LostNodes, s.UsersTurn, s.AfterFinish}}
 	})
 	if err != nil {
 		return nil, err

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/client"
@@ -24,16 +27,17 @@ import (
 // a set counts are in a spare before the set is saved, and a restore puts them back from there.
 //
 // The spares of NAME lie in .kedge-spares-UID/NAME. There are several while a new file takes over from one that the
-// checkpoint counts. That directory outlasts them, and shows that an output whose rows are gone must not begin anew.
+// checkpoint counts. That directory outlasts them, and shows that it was the program, and not its user, that moved the output away.
 
 // spares has those that one node has made in this launch. It changes no others, so it can do no harm if it thaws.
 type spares struct {
-	of       map[string][]*spare // by output, oldest first
-	marks    marks               // of the set that is about to be saved
-	ended    marks               // and of the months that ended at it
-	emptied  marks               // or were emptied after it
-	rowless  []string            // the other outputs that have no record of it
-	needless bool                // the program has exited with 0
+	of                map[string][]*spare // by output, oldest first
+	marks             marks               // of the set that is about to be saved
+	ended             marks               // and of the months that ended at it
+	emptied           marks               // or were emptied after it
+	unrecorded, later []string            // see later.go
+	rowless           []string            // the other outputs that have no record of it
+	needless          bool                // the program has exited with 0
 }
 
 // spare is a copy of an output's first bytes.
@@ -49,45 +53,65 @@ type spare struct {
 
 var sparesName = fmt.Sprint(".kedge-spares-", os.Geteuid())
 
-// sparesDir lies beside the file that an output's name leads to.
-func sparesDir(output string) (string, error) {
+// realOutput returns the file that an output's name leads to, or did before it was hidden.
+func realOutput(output string) (string, error) {
 	real, err := vfs.Real(output)
 	if unhidden(real) != real {
 		real = filepath.Join(unhidden(real), "..", filepath.Base(output))
 	}
-	return filepath.Join(filepath.Dir(real), sparesName, filepath.Base(real)), err
+	return real, err
 }
 
-// besideSpares takes such a directory, and returns a name beside its output.
-func besideSpares(dir, name string) string { return filepath.Join(dir, "../..", name) }
+// sparesRoots returns where the spares of a directory's files may be. New ones go to the first. A program may pack
+// any directory below its working directory, so theirs are kept above them, unless that is another file system.
+func sparesRoots(real string) []string {
+	roots := []string{filepath.Join(real, sparesName)}
+	here, _ := vfs.Real(".") // nothing lies below one that has gone
+	if below, is := strings.CutPrefix(real, here+"/"); is && here != "" && mountOf(real) == mountOf(here) && unix.Access(here, unix.W_OK) == nil {
+		return append([]string{filepath.Join(here, fmt.Sprintf("%s-%016x", sparesName, xxh3.HashString(below)))}, roots...)
+	}
+	return roots
+}
 
-// inArchive reports whether the user can make no file beside the output of such a directory.
-func inArchive(dir string) bool { return unix.Access(besideSpares(dir, "."), unix.W_OK) != nil }
+// sparesDirs returns an output's directory in each of those.
+func sparesDirs(output string) (dirs []string) {
+	real, _ := realOutput(output) // the restore reports a name that leads nowhere
+	for _, root := range sparesRoots(filepath.Dir(real)) {
+		dirs = append(dirs, filepath.Join(root, filepath.Base(real)))
+	}
+	return dirs
+}
+
+// inArchive reports whether the user can make no file beside one.
+func inArchive(real string) bool {
+	err := unix.Access(filepath.Dir(real), unix.W_OK)
+	return err != nil && !errors.Is(err, fs.ErrNotExist)
+}
 
 func removeIfEmpty(dir string) { _, _ = os.Remove(dir), os.Remove(filepath.Dir(dir)) }
 
-func sparesIn(dir string) (paths []string, err error) {
-	entries, err := os.ReadDir(dir)
-	for _, e := range entries {
-		paths = append(paths, filepath.Join(dir, e.Name()))
+func sparesOf(output string) (paths []string, err error) {
+	for _, dir := range where(sparesDirs(output), exists) {
+		entries, unread := os.ReadDir(dir)
+		for _, e := range entries {
+			paths = append(paths, filepath.Join(dir, e.Name()))
+		}
+		err = cmp.Or(err, checkOwn(filepath.Dir(dir)), unread)
 	}
-	return paths, cmp.Or(checkOwn(filepath.Dir(dir)), err)
+	return paths, err
 }
 
 // hasSpare reports whether a restore could put an output's marked rows back.
 func hasSpare(output string, m mark) bool {
-	dir, _ := sparesDir(output)
-	paths, _ := sparesIn(dir)
+	paths, _ := sparesOf(output)
 	return slices.ContainsFunc(paths, m.describes)
 }
 
 // add gives a new spare its path.
 func (s *spares) add(output string, c *spare) error {
 	s.of[output] = append(s.of[output], c)
-	dir, err := sparesDir(output)
-	if err == nil {
-		err = makeSparesDir(dir)
-	}
+	dir := sparesDirs(output)[0]
+	err := makeSparesDir(dir)
 	if err == nil {
 		c.path = filepath.Join(dir, rand.Text())
 	}
@@ -168,8 +192,8 @@ func (c *spare) leadsTo(output string, m mark) bool {
 
 // keep sees to it that a spare has an output's rows at a set. It copies only those that are new.
 func (s *spares) keep(output, key string, m mark) error {
-	dir, err := sparesDir(output)
-	if err != nil || m.Bytes <= 0 || s.needless || inArchive(dir) {
+	real, err := realOutput(output)
+	if err != nil || m.Bytes <= 0 || s.needless || inArchive(real) {
 		return err
 	}
 	c := s.current(output)
@@ -181,7 +205,7 @@ func (s *spares) keep(output, key string, m mark) error {
 		err = c.fill(output, m)
 	}
 	if err != nil {
-		return fmt.Errorf("keep a spare copy of the first %d bytes of %s in %s: %w", m.Bytes, output, dir, err)
+		return fmt.Errorf("keep a spare copy of the first %d bytes of %s in %s: %w", m.Bytes, output, sparesDirs(output)[0], err)
 	}
 	c.until = max(c.until, key)
 	return nil
@@ -245,7 +269,7 @@ func (s *spares) dropNeedless() {
 // putSpareAside gives a spare its output's name, in a directory that users can see.
 func putSpareAside(path string) (notes []string, err error) {
 	dir := filepath.Dir(path)
-	aside := filepath.Join(besideSpares(dir, asideName()), filepath.Base(dir))
+	aside := filepath.Join(dir, "../..", asideName(), filepath.Base(dir))
 	if err := cmp.Or(os.MkdirAll(filepath.Dir(aside), private), os.Rename(path, aside)); err != nil {
 		return nil, fmt.Errorf("put a spare aside: %w", err)
 	}

@@ -22,6 +22,7 @@ type monthly struct {
 	marks       marks // of the checkpoint
 	saving      int   // the set that has its spares, or 0
 	committed   bool  // and is saved, but not released
+	usersTurn   bool
 }
 
 const monthSteps, monthlySetEvery = 7, 3
@@ -59,7 +60,7 @@ func inMemory(t *testing.T) {
 func (j *monthly) launch() error {
 	w := newWatcher()
 	w.Patterns, w.Run = Patterns{Restart: []string{"r.{step}"}, Output: []string{"log={step} "}}, fmt.Sprint("monthly-", rand.Int())
-	w.processes = func() []string { return nil }
+	w.processes, w.UsersTurn = func() []string { return nil }, j.usersTurn
 	var err error
 	w.matcher, err = w.compile()
 	require.NoError(j, err)
@@ -163,16 +164,45 @@ func savedAtStep3(t *testing.T) *monthly {
 	return j
 }
 
-func TestAnOutputBeginsAnewOnlyWithoutItsDirectoryOfSpares(t *testing.T) {
+func TestAnOutputBeginsAnewOnlyAtItsUsersWord(t *testing.T) {
 	j := savedAtStep3(t)
 	require.NoError(t, os.Remove("log"))
-	require.NoError(t, os.Remove(j.w.spares.current("log").path))
-	err := j.launch()
-	require.Equal(t, errcode.Mismatch, errcode.CodeOf(err))
-	require.ErrorContains(t, err, filepath.Join(sparesName, "log")+" to begin it anew")
-	require.NoError(t, os.Remove(filepath.Join(sparesName, "log")))
+	for _, lost := range []string{j.w.spares.current("log").path, sparesName} {
+		require.NoError(t, os.RemoveAll(lost))
+		err := j.launch()
+		require.Equal(t, errcode.Mismatch, errcode.CodeOf(err))
+		require.ErrorContains(t, err, "make the file log.kedge-anew")
+	}
+	appendTo(t, "log.kedge-anew", "")
+	require.Error(t, j.launch(), "no user has had a turn")
+	for _, j.usersTurn = range []bool{true, false} {
+		require.NoError(t, j.launch())
+		require.NoFileExists(t, "log")
+		require.NoFileExists(t, "log.kedge-anew")
+		j.advance()
+	}
+}
+
+func TestTheUsersWordGoesBeforeASpare(t *testing.T) {
+	j := savedAtStep3(t)
+	require.NoError(t, os.Rename("log", "archived"))
+	appendTo(t, "log.kedge-anew", "")
+	j.usersTurn = true
 	require.NoError(t, j.launch())
 	require.NoFileExists(t, "log")
+}
+
+func TestSparesLieAboveTheirDirectoryAndAreAlsoFoundInIt(t *testing.T) {
+	inMemory(t)
+	require.NoError(t, os.MkdirAll(filepath.Join("history", sparesName, "log"), private))
+	appendTo(t, "history/log", rowsOf(1, 3))
+	appendTo(t, filepath.Join("history", sparesName, "log", "of-0.7.0"), rowsOf(1, 3))
+	m, _, err := markOf("history/log", stampOf("history/log").Bytes)
+	require.NoError(t, err)
+	require.True(t, hasSpare("history/log", m))
+	require.NoError(t, (&spares{of: map[string][]*spare{}}).keep("history/log", stepKey(3), m))
+	require.NoError(t, os.RemoveAll("history"))
+	require.True(t, hasSpare("history/log", m))
 }
 
 func TestASpareIsPrivateAndComesBackWithItsOutputsRights(t *testing.T) {

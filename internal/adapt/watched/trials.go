@@ -110,23 +110,21 @@ func (t *trials) errRepeated(path string, saved rowStart) error {
 }
 
 // begin follows the rewind. From then on, the launch's marks go on from the checkpoint's.
-func (t *trials) begin(key string) (notes []string, err error) {
+func (t *trials) begin(key string) error {
 	t.node.marks, t.node.marked = map[string]mark{}, map[string]stamp{}
 	for _, path := range slices.Sorted(maps.Keys(t.restored)) {
 		o := t.restored[path]
 		if o.Bytes == 0 {
 			continue
-		} else if !o.describes(path) {
-			notes = append(notes, fmt.Sprintf("found the output %s moved away, so it begins anew without the %d bytes that the checkpoint counts", path, o.Bytes))
-			delete(t.restored, path)
-			continue
+		} else if !o.describes(path) { // not even a cut had its rows
+			return t.node.errGone(path)
 		}
 		t.node.marks[path], t.node.marked[path] = o.mark, stampOf(path)
 		if err := t.node.spares.keep(path, key, o.mark); err != nil {
-			return notes, err
+			return err
 		}
 	}
-	return notes, nil
+	return nil
 }
 
 // judge ends the trial of the outputs that pass it. One that has no new record yet may still be opened, so its trial goes on.

@@ -41,6 +41,7 @@ type watcher struct {
 	begunAnew  []string                   // the outputs that an earlier launch wrote over, while there is no checkpoint
 	brought    string                     // a restart file that the user has brought to any node, while there is none
 	movedAside []string                   // since the last report
+	anewSigns  []string                   // of the outputs that have begun anew since the checkpoint
 	trials     trials
 	rotations  rotations
 	spares     spares
@@ -234,7 +235,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 			r.Against, err = w.rotations.cover(o.Key)
 		}
 		r.Left, _ = w.departures.since(o.Key)
-		r.Packed = w.packers.readSince(o.Key)
+		r.Packed, r.Later = w.packers.readSince(o.Key), w.departures.madeAfter(o.Key)
 		r.Held, err = w.rotations.outlived[o.Key], cmp.Or(w.hiding.checkRenamed(w), err)
 	case confirm:
 		return w.confirm(o.Key), nil
@@ -273,7 +274,7 @@ func (w *watcher) observe(floor string, restored []string) (r report, err error)
 	}
 	for path, bytes := range sizes {
 		at, _, _ := markOf(path, bytes) // without it, the file is read from its start
-		w.searches[path] = searches{bytes, map[string]cursor{floor: {mark: at, key: floor}}}
+		w.searches[path] = searches{bytes, stampOf(path), map[string]cursor{floor: {mark: at, key: floor}}}
 		w.rotations.launched[at.Inode] = at
 	}
 	l := w.lister
@@ -337,6 +338,9 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 	w.departures.release(floor)
 	w.packers.release(floor)
 	w.endings.release(w.saved)
+	for ; len(w.anewSigns) > 0; w.anewSigns = w.anewSigns[1:] {
+		removeIfEmpty(w.anewSigns[0])
+	}
 	for _, s := range w.searches {
 		maps.DeleteFunc(s.cursors, func(key string, _ cursor) bool { return key < floor })
 	}

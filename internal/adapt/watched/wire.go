@@ -69,18 +69,20 @@ type order struct {
 	Slices     []slice          // stage: to copy; prepare and publish: one of each file to put back
 	Paths      []string         // sorted. prepare: files that are in place; fill: that are not; observe: restored ones; commit: Packed, of all nodes
 	Moved      []string         // observe: shared names that the first node has moved aside
+	Later      []string         // commit: shared outputs that were made after the set
 	Lengths    map[string]int64 // reinspect: of the outputs in this node's care
 }
 
 type greeting struct {
 	Patterns
-	Run, Store, Socket string
-	Rank, Size         int
-	NodeWait           time.Duration
-	Owner              owner
-	Turn               firststart.Turn
-	Host               string
-	LostNodes          bool
+	Run, Store, Socket     string
+	Rank, Size             int
+	NodeWait               time.Duration
+	Owner                  owner
+	Turn                   firststart.Turn
+	Host                   string
+	LostNodes              bool
+	UsersTurn, AfterFinish bool
 }
 
 // report is a watcher's answer to an order, or else only its news.
@@ -114,6 +116,7 @@ type report struct {
 	Left    []string        // reinspect: the outputs that it has heard leave their names since the set
 	Held    []string        // and those in its care that it had open when they did
 	Packed  []string        // and those that it has heard another process read since the set
+	Later   []string        // and those that it has heard being made since
 	Newest  string          // lookOut: a file
 	Age     time.Duration   // of its last change
 

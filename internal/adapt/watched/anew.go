@@ -1,0 +1,62 @@
+package watched
+
+import (
+	"cmp"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
+)
+
+// A missing output proves nothing, since its node may be lost, or the program may have packed its directory.
+// So it begins anew only if its user says so between two runs, or moves it away once the job has finished.
+// A sign beside the spares carries that word over to later launches, until one of them saves.
+
+// anewSuffix makes the name of the file by which a user says so.
+const anewSuffix = ".kedge-anew"
+
+// beginsAnew takes an output that the checkpoint counts, and notes the user's word if there is one.
+func (m *mender) beginsAnew(output string, saved mark) (bool, error) {
+	w, sign := m.node, signOf(output, "anew", saved)
+	if saved.describes(output) {
+		return false, nil
+	}
+	// A finished job leaves a directory of spares only for an output that the program itself has moved.
+	isUsers := w.AfterFinish && !exists(output) && !slices.ContainsFunc(sparesDirs(output), exists)
+	isAsked := exists(output+anewSuffix) && checkOwn(output+anewSuffix) == nil
+	if !exists(sign) && (!w.UsersTurn || !isUsers && !isAsked) {
+		return false, nil
+	}
+	w.anewSigns = append(w.anewSigns, sign)
+	return true, cmp.Or(w.checkCurrent(), makeSparesDir(sign), vfs.Sync(filepath.Dir(sign)))
+}
+
+// useUpWords deletes the users' files, so that none counts for a later loss.
+func (m *mender) useUpWords() (err error) {
+	w := m.node
+	for _, dir := range where(w.matcher.output.dirs(), w.cares) {
+		unlisted := walk(dir, func(path string, _ fs.DirEntry) bool {
+			if output, is := strings.CutSuffix(path, anewSuffix); is && w.matcher.isOutput(output) && checkOwn(path) == nil {
+				if err = cmp.Or(err, w.checkCurrent()); err == nil {
+					err = os.Remove(path)
+				}
+			}
+			return false
+		})
+		err = cmp.Or(err, unlisted)
+	}
+	return err
+}
+
+func (w *watcher) errGone(output string) error {
+	where := ""
+	if w.saved != nil && w.saved.Host != w.Host && !slices.Contains(w.shared, filepath.Dir(output)) {
+		where = " from the storage of " + cmp.Or(w.saved.Host, "the node that wrote it")
+	}
+	return errcode.New(errcode.Mismatch, "%s is gone, and no spare has its saved rows; put back the file that had this name at the checkpoint%s, "+
+		"or to begin it anew, make the file %s and run the job again", output, where, output+anewSuffix)
+}

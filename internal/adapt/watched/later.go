@@ -1,0 +1,73 @@
+package watched
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A set is saved only once the outputs have later records, and by then the program may have begun the next month's file.
+// It begins that file again when it resumes. So a checkpoint leaves out an output that was made after its set,
+// and has no record of it. The node that made both has heard their order, and some file systems record it.
+
+// madeAfter returns the outputs that were made on this node after all of a set's files that were, or after all of their own rank's.
+func (d *departures) madeAfter(key string) (outputs []string) {
+	if d == nil {
+		return nil
+	}
+	d.catchUp()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for output, made := range d.made {
+		n, _ := fileOf(d.matcher, output).match(output)
+		var last int
+		for rank, at := range d.setMade[key] {
+			if rank == "" || n.rank == "" || byStep.key(rank) == byStep.key(n.rank) {
+				last = max(last, at)
+			}
+		}
+		if 0 < last && last < made {
+			outputs = append(outputs, output)
+		}
+	}
+	return outputs
+}
+
+// bornNs returns 0 if a file's birth is not recorded.
+func bornNs(path string) int64 {
+	var x unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &x) != nil || x.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return time.Unix(x.Btime.Sec, int64(x.Btime.Nsec)).UnixNano()
+}
+
+// noteLater follows the marking of a set's outputs. A name that another file had at the set is left to ended.go.
+func (r *rotations) noteLater(key string) {
+	w, s := r.node, &r.node.spares
+	s.unrecorded, s.later = nil, w.departures.madeAfter(key)
+	setNs := writtenNs([][]slice{slices.DeleteFunc(slices.Clone(w.inspected.files), func(f slice) bool { return f.Marker })})
+	for output, saved := range s.marks {
+		if slices.Contains(r.outlived[key], output) || fileOf(w.matcher, output).lastRecord(saved.Bytes).key != "" {
+			continue
+		}
+		s.unrecorded = append(s.unrecorded, output)
+		at := mountOf(output)
+		hasOtherClock := slices.ContainsFunc(w.matcher.restart, func(p pattern) bool { return mountOf(p.dir) != at })
+		if !hasOtherClock && setNs > 0 && bornNs(output) > setNs {
+			s.later = append(s.later, output)
+		}
+	}
+}
+
+// leaveOutLater takes the shared outputs that any node has heard being made after the set.
+func (s *spares) leaveOutLater(heard []string) {
+	later := sorted(slices.Concat(heard, s.later))
+	for _, output := range s.unrecorded {
+		if _, is := slices.BinarySearch(later, output); is {
+			delete(s.marks, output)
+			delete(s.emptied, output)
+		}
+	}
+}
