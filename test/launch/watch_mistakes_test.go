@@ -48,7 +48,7 @@ func TestAFlushedOutputWhoseMarkMatchesNothingIsNotCutAtItsEnd(t *testing.T) {
 	j := s.run("--watch DIR/r.{step} --output DIR/log=Step{step} --output-flushed"+cold+anySize, `
 		echo step1 >log; echo >r.1; echo step2 >>log; echo >r.2; gate second
 		echo step3 >>log; echo >r.3; gate third
-		echo >r.4; gate saved`)
+		echo >r.4; echo >r.5; gate saved`)
 	j.awaitMessage("the set 1 is not saved: no new line")
 	s.open(j, "second")
 	j.awaitMessage("the set 2 is not saved: no new line")

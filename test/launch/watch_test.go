@@ -102,13 +102,13 @@ func TestAnUnfinishedSetIsNeverSaved(t *testing.T) {
 	}
 }
 
-// Set 40 looks just like those before it, but the program has more to write when it fails.
+// The sets 40 and 50 look just like those before them, but the program may have more to write when it fails.
 func TestASetThatOnlyLooksFinishedIsNotRestored(t *testing.T) {
 	s := newScripted(t)
 	s.gates("stalled", "pause")
 	j := s.run("--watch DIR/r.{step}.*"+cold+anySize, `
-		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.[34]* >seen; exit; fi
-		for step in 10 20 30 40; do pause; echo $step >r.$step.a; done
+		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.[345]* >seen; exit; fi
+		for step in 10 20 30 40 50; do pause; echo $step >r.$step.a; done
 		gate stalled; exit 1`)
 	s.awaitStep(j, 30)
 	time.Sleep(2 * time.Second) // longer than a save takes
@@ -216,7 +216,7 @@ func TestMarkedSetsAreSavedAtOnceAndPruned(t *testing.T) {
 
 // As OpenFOAM has directories, and CESM dates.
 func TestASetOfDirectoriesComesBackByItsTime(t *testing.T) {
-	for name, times := range map[string][3]string{"decimal": {"9.5", "10", "10.25"}, "dated": {"2020-01-31_23:00:00", "2020-02-01_00:00:00", "2020-02-01_01:00:00"}} {
+	for name, times := range map[string][4]string{"decimal": {"9.5", "10", "10.25", "11"}, "dated": {"2020-01-31_23:00:00", "2020-02-01_00:00:00", "2020-02-01_01:00:00", "2020-02-02_00:00:00"}} {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("first", "second", "pause")
@@ -224,14 +224,14 @@ func TestASetOfDirectoriesComesBackByItsTime(t *testing.T) {
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP $KEDGE_RESTORED_SET p1/* $(cat p0/$KEDGE_RESTORED_SET/deep/U) >seen; exit; fi
 				save() { mkdir -p p{0,1}/$1/deep; printf '%-30s' at$1 | tee p{0,1}/$1/deep/U; }
 				set -- `+strings.Join(times[:], " ")+`
-				save $1; save $2; gate first; save $3; gate second; rm -r p0/$2; exit 1`)
+				save $1; save $2; save $3; gate first; save $4; gate second; rm -r p0/$2; exit 1`)
 			s.awaitStep(j, 1)
 			s.open(j, "first")
 			s.awaitStep(j, 2)
 			s.open(j, "second")
 			j.wantExit(0)
 			require.Equal(t, fmt.Sprintf("2 %[2]s %[1]s at%[2]s\n", "p1/"+min(times[0], times[1])+" p1/"+max(times[0], times[1]), times[1]), s.read("seen"))
-			require.Contains(t, s.read("kedge-aside-*/p1/*/deep/U"), "at"+times[2])
+			require.Contains(t, s.read("kedge-aside-*/p1/"+times[2]+"/deep/U"), "at"+times[2])
 		})
 	}
 }
@@ -256,10 +256,10 @@ func TestOneNameIsSavedOnlyIfRenamedIntoPlace(t *testing.T) {
 func TestALastSetIsSavedAndExportedWhole(t *testing.T) {
 	s := newScripted(t)
 	s.gates("named", "saved")
-	j := s.run("--ranks 2 --watch DIR/r.{step}"+cold+anySize, `: >r_2020-01-31; gate named; seq 200000 >r.1; seq 100000 >r.2; gate saved`)
+	j := s.run("--ranks 2 --watch DIR/r.{step}"+cold+anySize, `: >r_2020-01-31; gate named; seq 9 >r.0; seq 200000 >r.1; seq 100000 >r.2; gate saved`)
 	j.awaitMessage("r_2020-01-31")
 	s.open(j, "named")
-	s.awaitStep(j, 1)
+	s.awaitStep(j, 0)
 	s.open(j, "saved")
 	j.wantExit(0)
 	testenv.Output(t, testenv.Command(t, localtest.Binary(t), "export", "--store", s.Store(), s.path("out")))
@@ -300,7 +300,7 @@ func TestAnOutputIsCutByItsRecords(t *testing.T) {
 			j := s.run("--watch DIR/r.{step}"+cold+anySize+" --output DIR/log={step} "+c.flags, `
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP >seen; seq $((KEDGE_RESTORED_STEP + 1)) 6 >>log; exit; fi
 				exec 5>>log; pause
-				for ((i = 1; i <= 6; i++)); do `+c.step+`; pause; done; gate failing; exit 1`)
+				for ((i = 1; i <= 6; i++)); do `+c.step+`; pause; done; echo >r.8; gate failing; exit 1`)
 			if c.saved > 0 {
 				s.awaitStep(j, c.saved)
 			}

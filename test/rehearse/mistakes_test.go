@@ -57,11 +57,11 @@ func TestAScriptMustNotHoldAnOutput(t *testing.T) {
 	try("early", 20, `output "rows" differs`)
 }
 
-// writeSets is the frame of a watched model, which defines write. It waits for the save of each set that the next has finished.
+// writeSets is the frame of a watched model, which defines write. It waits for the save of each set that two later ones have followed.
 const writeSets = `
 	for s in $(seq $((${KEDGE_RESTORED_SET:-0} + 1)) 6); do
 		write $s
-		until [ $s -lt 3 ] || kedge list --json | grep -Eq "\"step\": *\"?$((s - 1))\b"; do sleep 0.05; done
+		until [ $s -lt 4 ] || kedge list --json | grep -Eq "\"step\": *\"?$((s - 2))\b"; do sleep 0.05; done
 	done`
 
 func TestALoneRecordMustNotReadLikeItsSet(t *testing.T) {

@@ -20,13 +20,13 @@ func TestWatchedRanksDoNotOutliveAStalledSrun(t *testing.T) {
 	s := startSlurm(t)
 	s.runUnbroken(40)
 
-	s.write("hold.24", "")
+	s.write("hold.34", "")
 	// The trap keeps the shell, at whose end the kernel would wake its stopped srun.
 	s.write("model.sh", `trap : TERM; kedge launch -- srun "$UNCHANGED" . $KEDGE_RESTORED_STEP 40`)
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=3", "--ntasks-per-node=2", "--wrap",
 		`kedge run --store checkpoints --watch 'part.{step}.{rank}' --watch 'whole.{step}' --start-from none --check 'test -e "$1"' --output 'track={step} ' -- sh model.sh`)
 	s.awaitStep(10)
-	s.await("output past the checkpoint", func() bool { return strings.Contains(s.read("track"), "\n24 ") })
+	s.await("output past the checkpoint", func() bool { return strings.Contains(s.read("track"), "\n34 ") })
 	old := s.processes(`^` + os.Getenv("UNCHANGED"))
 	require.Len(t, old, 6)
 	s.signal(syscall.SIGSTOP, `^srun\x00.*`+os.Getenv("UNCHANGED"))
@@ -35,7 +35,7 @@ func TestWatchedRanksDoNotOutliveAStalledSrun(t *testing.T) {
 	for _, pid := range old {
 		require.NotContains(t, s.processes(`^`+os.Getenv("UNCHANGED")), pid)
 	}
-	require.NoError(t, os.Remove(s.path("hold.24")))
+	require.NoError(t, os.Remove(s.path("hold.34")))
 	s.await("the end", func() bool { return !strings.HasSuffix(s.state(job), "ING") })
 	require.Equal(t, "COMPLETED", s.state(job))
 	// Open MPI itself can crash as it starts, so --max-failures 1 would not tell whose failure it was.

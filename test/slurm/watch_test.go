@@ -21,24 +21,24 @@ func TestWatchedModel(t *testing.T) {
 	s := startSlurm(t)
 	s.runUnbroken(90)
 
-	for _, step := range []int{30, 34, 60, 70} {
+	for _, step := range []int{40, 44, 60, 70} {
 		s.write(fmt.Sprint("hold.", step), "")
 	}
-	s.write("poison", "55")
+	s.write("poison", "45")
 	s.write("model.sh", "#!/bin/sh\nexec kedge launch -- srun \"$UNCHANGED\" local/restart $KEDGE_RESTORED_STEP 90\n")
 	s.run("chmod", "+x", "model.sh")
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=4", "--ntasks-per-node=2", "--no-kill", "--wrap",
 		`kedge run --store checkpoints --spares 1 --max-failures 1 --fall-back 1 --watch 'local/restart/part.{step}.{rank}' --watch 'whole.{step}' --output 'track={step} ' `+
 			`--start-from none --check 'test -s "$1"' -- ./model.sh`)
-	pass := func(step int) { // a set is saved once the next is begun
-		s.awaitStep(step - 10)
+	pass := func(step int) { // a set is saved once two later ones are begun
+		s.awaitStep(step - 20)
 		require.NoError(t, os.Remove(s.path(fmt.Sprint("hold.", step))))
 	}
-	pass(30)
-	s.await("output past the checkpoint", func() bool { return strings.Contains(s.read("track"), "\n34 ") })
+	pass(40)
+	s.await("output past the checkpoint", func() bool { return strings.Contains(s.read("track"), "\n44 ") })
 	s.powerOff("n1")
 	s.await("the relaunch", func() bool { return strings.Contains(s.read("job.out"), "cut track back") })
-	require.NoError(t, os.Remove(s.path("hold.34")))
+	require.NoError(t, os.Remove(s.path("hold.44")))
 	pass(60)
 	require.NoError(t, os.Remove(s.path("poison")))
 	pass(70)
@@ -54,7 +54,7 @@ func TestWatchedModel(t *testing.T) {
 		require.NotEmpty(t, s.read("unbroken/"+part))
 		require.True(t, s.read("unbroken/"+part) == s.read("disk-"+node+"/restart/"+part), part)
 	}
-	spoilt, err := filepath.Glob(s.path("kedge-aside-*/whole.000060"))
+	spoilt, err := filepath.Glob(s.path("kedge-aside-*/whole.000050"))
 	require.NoError(t, err)
 	require.NotEmpty(t, spoilt)
 

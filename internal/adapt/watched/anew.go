@@ -2,7 +2,9 @@ package watched
 
 import (
 	"cmp"
+	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,20 +21,40 @@ import (
 // anewSuffix makes the name of the file by which a user says so.
 const anewSuffix = ".kedge-anew"
 
-// beginsAnew takes an output that the checkpoint counts, and notes the user's word if there is one.
-func (m *mender) beginsAnew(output string, saved mark) (bool, error) {
+// beginsAnew takes an output that the checkpoint counts, and reports whether its user has said so, now or before an earlier launch.
+func (m *mender) beginsAnew(output string, saved mark) bool {
+	isAsked := m.node.UsersTurn && exists(output+anewSuffix) && checkOwn(output+anewSuffix) == nil
+	return (isAsked || exists(signOf(output, "anew", saved))) && !saved.describes(output)
+}
+
+// noteAnew leaves the sign.
+func (m *mender) noteAnew(output string, saved mark) error {
 	w, sign := m.node, signOf(output, "anew", saved)
-	if saved.describes(output) {
-		return false, nil
+	w.anewSigns, m.present = append(w.anewSigns, sign), append(m.present, sparesDirs(output)...)
+	m.notes = append(m.notes, fmt.Sprintf("found the output %s moved away, so it begins anew without the %d bytes that the checkpoint counts", output, saved.Bytes))
+	if err := w.checkCurrent(); err != nil {
+		return err
 	}
-	// A finished job leaves a directory of spares only for an output that the program itself has moved.
-	isUsers := w.AfterFinish && !exists(output) && !slices.ContainsFunc(sparesDirs(output), exists)
-	isAsked := exists(output+anewSuffix) && checkOwn(output+anewSuffix) == nil
-	if !exists(sign) && (!w.UsersTurn || !isUsers && !isAsked) {
-		return false, nil
+	return cmp.Or(makeSparesDir(sign), vfs.Sync(filepath.Dir(sign)))
+}
+
+// checkAllBack follows the rewind, which may have found an output's rows in its cuts.
+func (m *mender) checkAllBack() error {
+	w := m.node
+	for _, output := range slices.Sorted(maps.Keys(w.trials.restored)) {
+		saved := w.trials.restored[output].mark
+		if saved.Bytes == 0 || saved.describes(output) {
+			continue
+		}
+		// A finished job leaves a directory of spares only for an output that the program itself has moved.
+		if !w.UsersTurn || !w.AfterFinish || slices.ContainsFunc(sparesDirs(output), exists) {
+			return w.errGone(output)
+		} else if err := m.noteAnew(output, saved); err != nil {
+			return err
+		}
+		delete(w.trials.restored, output)
 	}
-	w.anewSigns = append(w.anewSigns, sign)
-	return true, cmp.Or(w.checkCurrent(), makeSparesDir(sign), vfs.Sync(filepath.Dir(sign)))
+	return nil
 }
 
 // useUpWords deletes the users' files, so that none counts for a later loss.

@@ -88,12 +88,17 @@ func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 	}
 	if err := s.measure(ctx, finished); err != nil {
 		return err
+	} else if err := s.checkSmaller(ctx, finished); err != nil {
+		return err
 	} else if err := s.settleHeld(ctx, finished); err != nil {
 		return err
 	}
 	// The sets that are sure are saved at once, and a later one is then copied.
-	unsure := slices.DeleteFunc(slices.Clone(finished), s.isSure)
-	last, err := s.saveSome(ctx, slices.DeleteFunc(finished, func(c set) bool { return !s.isSure(c) }))
+	unsure := finished
+	if newest := slices.IndexFunc(finished, s.isSure); newest >= 0 {
+		unsure = finished[:newest]
+	}
+	last, err := s.saveSome(ctx, slices.DeleteFunc(slices.Clone(finished), func(c set) bool { return !s.isSure(c) }))
 	if err == nil && last.kind != outage {
 		_, err = s.saveSome(ctx, unsure)
 	}

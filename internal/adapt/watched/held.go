@@ -18,7 +18,6 @@ type heldSet struct {
 
 // isSure reports whether a finished set cannot have been closed by a death.
 // Where several ranks may share a part, only the number of its files shows that all of them live.
-// A command answers for that number, so if it keeps falling, one more later set will do instead.
 func (s *Session) isSure(c set) bool {
 	if s.ended || s.Done != "" || s.naming == byRename {
 		return true
@@ -27,11 +26,31 @@ func (s *Session) isSure(c set) bool {
 		if mayLag := p.Rank == "" && s.world.Several; !mayLag {
 			count = 1
 		}
-		if s.ledger.begunAfter(c.key, p, count) < 2 && (!s.hasCommand() || s.ledger.begunAfter(c.key, p, 1) < 3) {
+		if s.ledger.begunAfter(c.key, p, count) < 2 {
 			return false
 		}
 	}
 	return true
+}
+
+// checkSmaller has a command judge the later sets that have fewer files than the held one. It answers for that number, so a set that it passes lacks no rank.
+func (s *Session) checkSmaller(ctx context.Context, finished []set) error {
+	for _, c := range finished {
+		e := s.ledger.entries[c.key]
+		if s.held == nil || !s.hasCommand() || s.isSure(s.held.set) || c.key <= s.held.key || e.hasAllFiles {
+			continue
+		}
+		_, against, err := s.inspect(ctx, c.key)
+		if err == nil && against.why == "" {
+			var reports []report
+			reports, err = s.askAll(ctx, check)
+			e.hasAllFiles = s.objections(reports).why == ""
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // holdBack takes a set that has been copied. The log explains only the launch's first.

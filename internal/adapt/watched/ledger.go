@@ -47,16 +47,17 @@ type ledger struct {
 }
 
 type entry struct {
-	label      string
-	isSet      bool         // it has had every pattern and rank
-	written    time.Time    // since when
-	own        bool         // the launch wrote it, and did not just bring it in
-	files      map[part]int // the most that it has had
-	shape      shape
-	against    objection
-	told       bool // the log has had an objection
-	isFinished bool
-	isTorn     bool // the next set has shown that it lacks values
+	label       string
+	isSet       bool         // it has had every pattern and rank
+	written     time.Time    // since when
+	own         bool         // the launch wrote it, and did not just bring it in
+	files       map[part]int // the most that it has had
+	shape       shape
+	against     objection
+	told        bool // the log has had an objection
+	isFinished  bool
+	hasAllFiles bool // by the command of --check
+	isTorn      bool // the next set has shown that it lacks values
 }
 
 func (l *ledger) keys() []string { return slices.Sorted(maps.Keys(l.entries)) }
@@ -103,10 +104,10 @@ func (l *ledger) setsAfter(key string) (count int) {
 	return count
 }
 
-// begunAfter counts the labels after a key under which a part has begun so many files.
+// begunAfter counts the labels after a key under which a part has begun so many files, or all that it was to.
 func (l *ledger) begunAfter(key string, p part, files int) (labels int) {
 	for later, e := range l.entries {
-		if later > key && e.files[p] >= files {
+		if later > key && (e.files[p] >= files || e.hasAllFiles && e.files[p] > 0) {
 			labels++
 		}
 	}

@@ -2,7 +2,6 @@ package watched
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -49,6 +48,8 @@ func (m *mender) restore(key string, covered func(path string) bool) error {
 		return err
 	} else if err := m.say(w.rewind(m.marks)); err != nil {
 		return err
+	} else if err := m.checkAllBack(); err != nil {
+		return err
 	} else if err := m.moveEmptyAside(); err != nil {
 		return err
 	} else if err := m.clear(); err != nil {
@@ -74,19 +75,12 @@ func (m *mender) mend(output string) error {
 		return err
 	}
 	paths, err := sparesOf(output)
-	saved, isAnew := m.marks[output], false
-	if err == nil && saved.Bytes > 0 {
-		isAnew, err = m.beginsAnew(output, saved)
-	}
-	if isAnew {
-		m.marks[output] = mark{Bytes: client.NoOutput}
-		m.notes = append(m.notes, fmt.Sprintf("found the output %s moved away, so it begins anew without the %d bytes that the checkpoint counts", output, saved.Bytes))
+	if saved := m.marks[output]; err == nil && saved.Bytes > 0 && m.beginsAnew(output, saved) {
+		m.marks[output], err = mark{Bytes: client.NoOutput}, m.noteAnew(output, saved)
 	} else if err == nil && saved.Bytes > 0 && !saved.describes(output) {
 		if i := slices.IndexFunc(paths, saved.describes); i >= 0 {
 			err = m.putBack(paths[i], output, real)
 			paths = slices.Delete(paths, i, i+1)
-		} else if !exists(output) && !hasCuts(output) {
-			err = m.node.errGone(output)
 		}
 	}
 	for _, path := range paths {
@@ -96,7 +90,7 @@ func (m *mender) mend(output string) error {
 		whole, _, unread := markOf(path, stampOf(path).Bytes)
 		m.redundant[path] = unread == nil && (whole.Bytes == 0 || whole.describes(output))
 	}
-	if exists(output) || isAnew {
+	if exists(output) {
 		m.present = append(m.present, sparesDirs(output)...)
 	}
 	return err

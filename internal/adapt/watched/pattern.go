@@ -144,12 +144,8 @@ const cutsSuffix = ".kedge-cuts"
 // isCut reports whether Kedge has cut a file from an output. The program's own may have such a name, but no list of cuts.
 func isCut(path string) bool {
 	output, is := strings.CutSuffix(strings.TrimRight(path, "0123456789"), ".cut-")
-	return is && hasCuts(output)
-}
-
-func hasCuts(output string) bool {
 	dir, base := filepath.Split(output)
-	return exists(dir+"."+base+cutsSuffix) || exists(output+cutsSuffix)
+	return is && (exists(dir+"."+base+cutsSuffix) || exists(output+cutsSuffix))
 }
 
 func (p pattern) match(path string) (n name, ok bool) {

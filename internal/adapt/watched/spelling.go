@@ -60,6 +60,12 @@ func (r *record) respell(m matcher) {
 	for _, p := range patterns {
 		spellings[p.dir] = m.spelling(p.dir)
 	}
+	if was := compileAll(r.Patterns.Restart); m.hasMovedFrom(was) {
+		for i, p := range was {
+			spellings[p.dir], r.Patterns.Restart[i] = m.restart[i].dir, m.restart[i].text
+		}
+		r.Superseded = nil // those sets were never here
+	}
 	respelled := func(path string) string {
 		for _, p := range patterns {
 			if n, _ := p.match(path); n.whole && filepath.Clean(path) == path {
@@ -70,6 +76,9 @@ func (r *record) respell(m matcher) {
 	}
 	for i, s := range r.Slices {
 		r.Slices[i].savedAs, r.Slices[i].Path = s.Path, respelled(s.Path)
+		if dir, isKnown := spellings[filepath.Dir(s.Path)]; s.Marker && isKnown {
+			r.Slices[i].Path = filepath.Join(dir, filepath.Base(s.Path))
+		}
 	}
 	for i, dir := range r.Dirs {
 		r.Dirs[i] = respelled(dir)
@@ -81,6 +90,17 @@ func (r *record) respell(m matcher) {
 		}
 		*saved = all
 	}
+}
+
+// hasMovedFrom reports whether the patterns of --watch differ from earlier ones only in their directories, as a branch's may.
+func (m matcher) hasMovedFrom(was []pattern) bool {
+	now := m.restart[:m.watches]
+	isElsewhere := slices.ContainsFunc(was, func(p pattern) bool {
+		return !slices.ContainsFunc(now, func(q pattern) bool { return samePlace(p.dir, q.dir) })
+	})
+	return isElsewhere && slices.EqualFunc(was, now, func(p, q pattern) bool {
+		return moved(cleanPattern(p.text), p.dir, q.dir) == cleanPattern(q.text)
+	})
 }
 
 // reaches reports whether a pattern takes a place for part of a set, by the place's own name or by its real one.

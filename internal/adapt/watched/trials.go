@@ -116,8 +116,6 @@ func (t *trials) begin(key string) error {
 		o := t.restored[path]
 		if o.Bytes == 0 {
 			continue
-		} else if !o.describes(path) { // not even a cut had its rows
-			return t.node.errGone(path)
 		}
 		t.node.marks[path], t.node.marked[path] = o.mark, stampOf(path)
 		if err := t.node.spares.keep(path, key, o.mark); err != nil {

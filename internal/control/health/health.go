@@ -129,19 +129,25 @@ func point(s *pb.Status, k *pb.CheckpointInfo) *Point {
 	if k == nil {
 		return nil
 	}
-	return &Point{k.Id, k.Step, max(0, s.NowUnixMs-k.TakenUnixMs)}
+	return &Point{k.Id, k.Step, max(0, s.NowUnixMs-WrittenUnixMs(s, k))}
+}
+
+// WrittenUnixMs returns when the job had a checkpoint's state, or 0 for none. A watched set is saved only once
+// later ones are begun, so each is taken to be as much older than its call as the newest was.
+func WrittenUnixMs(s *pb.Status, k *pb.CheckpointInfo) int64 {
+	return max(0, k.GetTakenUnixMs()-s.Timesheet.GetSetLagMs())
 }
 
 // risk is the cost of going back to k. The time between runs, which can be days
 // in a queue, is not work.
 func (m *Summary) risk(s *pb.Status, newest, k *pb.CheckpointInfo) Risk {
-	taken := cmp.Or(k.GetTakenUnixMs(), s.Totals.GetSinceUnixMs(), newest.GetTakenUnixMs(), s.NowUnixMs)
-	work := max(0, newest.GetTakenUnixMs()-taken)
+	taken := cmp.Or(WrittenUnixMs(s, k), s.Totals.GetSinceUnixMs(), WrittenUnixMs(s, newest), s.NowUnixMs)
+	work := max(0, WrittenUnixMs(s, newest)-taken)
 	if m.Running {
 		restored := first(s.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == s.Run.RestoredId })
 		work = max(0, s.NowUnixMs-taken)
 		if started := s.Run.StartedUnixMs; taken < started {
-			base := restored.GetTakenUnixMs()
+			base := WrittenUnixMs(s, restored)
 			if restored == nil && s.Run.RestoredId > k.GetId() {
 				base = started // it has been collected, so this is the bound
 			}

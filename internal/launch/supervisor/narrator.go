@@ -127,7 +127,7 @@ func (s *supervisor) narrateResume() {
 	// A job that saves often may have pushed it out already.
 	known := slices.Concat(s.Status.Checkpoints, s.before.GetCheckpoints())
 	if i := slices.IndexFunc(known, func(c *pb.CheckpointInfo) bool { return c.Id == id }); i >= 0 {
-		text += fmt.Sprintf(" (step %d), taken %s ago", known[i].Step, health.Span(s.Status.NowUnixMs-known[i].TakenUnixMs))
+		text += fmt.Sprintf(" (step %d), taken %s ago", known[i].Step, health.Span(s.Status.NowUnixMs-health.WrittenUnixMs(s.Status, known[i])))
 	}
 	if last := facts.Newest(s.before); last.GetId() > id && s.run().Id == s.runID() {
 		text += fmt.Sprintf("; checkpoint %d (step %d) is newer, but could not be restored", last.Id, last.Step)

@@ -8,7 +8,7 @@ mkdir ../data; echo input > ../data/forcing; touch -d 2020-01-01 ../data/forcing
 cat > model.sh <<'M'
 if [ -n "$CONTROL" ]; then (echo more >> forcing) 2>/dev/null; else chmod 400 forcing; touch -c forcing; fi
 step=0; [ $KEDGE_RESTORED_STEP = 0 ] || step=$(cat restart.$KEDGE_RESTORED_STEP)
-while [ $step -lt 8 ]; do step=$((step + 1)); sleep 0.4; echo $step > restart.$step; [ $step -lt 3 ] || "$HERE/../watch/await_step.py" $((step - 1)); done
+while [ $step -lt 9 ]; do step=$((step + 1)); sleep 0.4; echo $step > restart.$step; [ $step -lt 4 ] || "$HERE/../watch/await_step.py" $((step - 2)); done
 M
 look() { stat -c 'mode %a, %s bytes, time %y' ../data/forcing | cut -c1-36; }
 before=$(look)

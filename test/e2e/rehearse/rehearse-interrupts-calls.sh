@@ -13,14 +13,14 @@ step = int(os.environ["KEDGE_RESTORED_STEP"])
 if step:
     step = int(pathlib.Path(f"restart.{step}").read_text())
 pathlib.Path("alive").touch()
-while step < 8:
+while step < 9:
     step += 1
     for _ in range(5000):
         os.utime("alive")
     time.sleep(0.4)
     pathlib.Path(f"restart.{step}").write_text(f"{step}\n")
-    if step > 2:
-        os.system(f'"$HERE/../watch/await_step.py" {step - 1}')
+    if step > 3:
+        os.system(f'"$HERE/../watch/await_step.py" {step - 2}')
 M
 PATH=$T/bin:$PATH timeout -k 10 240 "$K" rehearse --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- python3 model.py; rc=$?
 [ $rc = 0 ] && right "the restart is exact"

@@ -8,9 +8,9 @@ cat > model.sh <<'M'
 step=$KEDGE_RESTORED_STEP x=1 factor=1
 if [ $step = 0 ]; then factor=31; [ -n "$CONTROL" ] || echo $factor > $TMPDIR/table; else read x < restart.$step; fi
 [ -e $TMPDIR/table ] && read factor < $TMPDIR/table
-while [ $step -lt 8 ]; do
+while [ $step -lt 9 ]; do
   step=$((step + 1)); x=$(((x * factor + step) % 900000 + 100000)); sleep 0.6; echo $x > restart.$step
-  [ $step -lt 3 ] || "$HERE/../watch/await_step.py" $((step - 1))
+  [ $step -lt 4 ] || "$HERE/../watch/await_step.py" $((step - 2))
 done
 echo $x > result
 M

@@ -6,7 +6,7 @@
 mkdir job; cd job
 cat > model.sh <<'M'
 x=1
-for step in $(seq 10 10 120); do sleep 0.6; x=$(((x * 31 + step) % 900000 + 100000)); echo $x > restart.$step; [ $step -lt 30 ] || "$HERE/../watch/await_step.py" $((step - 10)); done
+for step in $(seq 10 10 120); do sleep 0.6; x=$(((x * 31 + step) % 900000 + 100000)); echo $x > restart.$step; [ $step -lt 40 ] || "$HERE/../watch/await_step.py" $((step - 20)); done
 M
 timeout -k 10 240 "$K" rehearse --checkpoints $([ -n "$CONTROL" ] && echo 4 || echo 2) --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- sh model.sh >../log 2>&1; rc=$?
 cat ../log

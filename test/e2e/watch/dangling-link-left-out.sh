@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat > ../model.sh <<'M'
 [ $KEDGE_LAUNCH = 1 ] || { ls restart.$KEDGE_RESTORED_STEP >../restored; exit 0; }
-for step in 1 2 3; do
+for step in 1 2 3 4; do
   mkdir restart.$step; echo $step >restart.$step/state; ln -s ../forcing restart.$step/forcing; sleep 0.5
 done
 sh ../await 2; exit 1

@@ -8,11 +8,11 @@ cat > ../model.sh <<'M'
 for s in $(seq 15); do
   head -c $((500000 + s * GROWTH)) /dev/urandom >r.$s.floats
   head -c $((s < 5 ? 1000000 : 700000)) /dev/urandom >r.$s.ocean
-  [ $s -le ${LAG:-1} ] || sh ../await $((s - ${LAG:-1})) || exit 3
+  [ $s -le 2 ] || sh ../await $((s - 2)) || exit 3
 done
 exit 1
 M
-control || GROWTH=20000 LAG=2 ended_for_sizes --watch 'r.{step}.*' --start-from none --check 1520000 -- sh ../model.sh || wrong "with only a size as its --check, the job was not ended"
+control || GROWTH=20000 ended_for_sizes --watch 'r.{step}.*' --start-from none --check 1520000 -- sh ../model.sh || wrong "with only a size as its --check, the job was not ended"
 GROWTH=$([ -n "$CONTROL" ] && echo 0 || echo 20000) run --watch 'r.{step}.*' --start-from none --check '[ $(wc -c <"$2") = 1000000 ]' -- sh ../model.sh >../log 2>&1 </dev/null; rc=$?; cat ../log
 [ -e r.7.ocean ] || no_setup "the model did not come to its stumps"
 [ $rc = 70 ] && [ ! -e ../got ] && right "the relaunch was stopped"

@@ -10,12 +10,12 @@ cat > ../model.sh <<'M'
 step=0 sum=0
 [ ! -e rpointer.ocn ] || read -r step sum <"$(cat rpointer.ocn)"
 first=$((step + 1)) rate=$(cat "$(cat rpointer.ice)" || echo 1)
-while [ $step -lt 6 ]; do
+while [ $step -lt 7 ]; do
   step=$((step + 1)) sum=$((sum + rate))
   printf '%4d %4d\n' $step $sum >restart.$step
   echo restart.$step >rpointer.ocn
   # A version of a pointer counts once it has stood for a moment.
-  if [ $step = $first ]; then sleep 2; else sh ../await $((step - 1)) || exit 9; fi
+  if [ $step = $first ]; then sleep 2; elif [ $step != 7 ]; then : >restart.$((step + 1)); sh ../await $((step - 1)) || exit 9; fi
   case $KEDGE_LAUNCH$step in 13 | 25) exit 1 ;; esac
   sleep 1.5
 done
@@ -26,5 +26,5 @@ echo 3 >$ice; echo $ice >rpointer.ice; touch -d yesterday ./*
 run --no-retry 9 --watch 'restart.{step}' --start-from none --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from.*step 4' ../log || no_setup "there was no relaunch from step 4"
 grep -q 'exit status 9' ../log && no_setup "a set was not saved"
-[ $rc = 0 ] && [ "$(cat result)" = 18 ] && right "it is exact"
-wrong "status $rc, and the result is $(cat result), not 18"
+[ $rc = 0 ] && [ "$(cat result)" = 21 ] && right "it is exact"
+wrong "status $rc, and the result is $(cat result), not 21"

@@ -14,8 +14,8 @@ while [ $step -lt 5 ]; do
   printf '%4d %4d\n' $step $sum >$name
   echo $name >rpointer.ocn
   # A version of a pointer counts once it has stood for a moment.
-  if [ $step = $first ]; then sleep 2; else sh ../await $((step - 1)) || exit 9; fi
-  [ $KEDGE_LAUNCH$step$CONTROL != 13 ] || exit 1
+  if [ $step -le $((first + 1)) ]; then sleep 2; else sh ../await $((step - 2)) || exit 9; fi
+  [ $KEDGE_LAUNCH$step$CONTROL != 14 ] || exit 1
   sleep 1
 done
 echo $sum >result

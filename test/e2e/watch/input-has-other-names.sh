@@ -7,11 +7,11 @@
 mkdir set.0; echo input > "set.0/$([ -n "$CONTROL" ] && echo state || echo initial)"
 cat > ../model.sh <<'M'
 [ $KEDGE_LAUNCH = 1 ] || { echo $KEDGE_RESTORED_STEP > ../restored; exit 0; }
-for step in 1 2 3 4; do sleep 0.3; mkdir set.$step; echo "state $step" > set.$step/state; done
+for step in 1 2 3 4 5; do sleep 0.3; mkdir set.$step; echo "state $step" > set.$step/state; done
 sh ../await 3
 exit 1
 M
 run --watch 'set.{step}' --start-from 0 --check 'test -s "$1"' -- sh ../model.sh >../log 2>&1; cat ../log
 [ -e ../restored ] || no_setup "there was no relaunch"
 [ "$(cat ../restored)" -gt 0 ] && right "the job resumed from step $(cat ../restored)"
-wrong "the job started over after four whole sets"
+wrong "the job started over after five whole sets"

@@ -14,7 +14,7 @@ while [ $day -lt 5 ]; do
   day=$((day + 1)) ocn=$((ocn + 1)) ice=$((ice + 1))
   echo $day $ocn >ocn.r.2000-01-0$day.nc; echo ocn.r.2000-01-0$day.nc >rpointer.ocn
   echo $day $ice >ice.r.2000-01-0$day.nc
-  if [ $KEDGE_LAUNCH$day = 13 ]; then sh ../await 1; [ -n "$CONTROL" ] || exit 1; fi
+  if [ $KEDGE_LAUNCH$day = 13 ]; then : >ocn.r.2000-01-04.nc; : >ice.r.2000-01-04.nc; sh ../await 1; [ -n "$CONTROL" ] || exit 1; fi
   [ $day = $first ] || echo ice.r.2000-01-0$((day - 1)).nc >rpointer.ice
   sleep 2 # a version of a pointer counts once it has stood for a moment
 done

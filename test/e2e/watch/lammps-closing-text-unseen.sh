@@ -13,7 +13,7 @@ label again
 if "$(step) == 40 && ${few} > 0" then "group gone id <= ${few}" "delete_atoms group gone"
 run 10
 write_restart restart.*
-if "$(step) > 10 && ${from} == 0" then "shell sh ../await $(step-10)"
+if "$(step) > 20 && ${from} == 0" then "shell sh ../await $(step-20)"
 if "$(step) == 90 && ${from} == 0" then "quit 9"
 if "$(step) < 100" then "jump SELF again"
 M

@@ -11,7 +11,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP * 8 + 1)) 32); do
   time=$((step / 10)).$((step % 10))
   echo "${time%0} -$step.5" >>rows
   [ $((step % 8)) != 0 ] || echo "state $time" >restart_$time
-  [ $step != 24 ] || [ -e ../crashed ] || { sh ../await 2; touch ../crashed; exit 1; }
+  [ $step != 24 ] || [ -e ../crashed ] || { : >restart_3.2; sh ../await 2; touch ../crashed; exit 1; }
 done
 SH
 run --watch 'restart_{time}' --start-from none --check 'test -s "$1"' --output 'rows={time} ' -- sh ../model >"$T/log" 2>&1 || wrong "status $?: $(cat "$T/log")"

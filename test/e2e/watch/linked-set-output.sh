@@ -10,7 +10,7 @@ while [ $step -lt 10 ]; do
   step=$((step + 1)); sleep 0.2; echo $step >> out.txt; sleep 0.2
   publish
   if [ $KEDGE_LAUNCH$step = 18 ]; then
-    sh ../await 4
+    : >restart.8; sh ../await 4
     exit 1
   fi
   [ $((step % 2)) = 1 ] || { begun=$step; echo "state $step" > set.tmp; }

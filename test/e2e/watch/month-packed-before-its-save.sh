@@ -10,7 +10,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 9); do
   case $step in
     5) until find /proc/[0-9]*/fd -lname "$PWD/hist.0.txt" 2>/dev/null | grep -q .; do sleep 0.05; done # a step is longer than a listing
        gzip -f hist.0.txt ;;
-    7) if mkdir ../saved 2>/dev/null; then sh ../await 3; [ -n "$CONTROL" ] || kill -KILL $$; fi ;;
+    7) if mkdir ../saved 2>/dev/null; then : >restart.9; sh ../await 3; [ -n "$CONTROL" ] || kill -KILL $$; fi ;;
   esac
 done
 SH

@@ -12,8 +12,8 @@ last=0 sum=0 rate=3 from=$(dirname ckpt?/fort.20.$KEDGE_RESTORED_SET)
 for step in $(seq $((last + 1)) 9); do
   sum=$((sum + rate)) dir=ckptA; [ $((step % 2)) = 1 ] || dir=ckptB
   printf '%4d %4d\n' $step $sum >$dir/fort.20.$step
-  [ $step = 1 ] || [ $step = $((last + 1)) ] || sh ../await $((step - 1)) || exit 9
-  case $step in 4 | 7) [ -e ../crashed.$step ] || { : >../crashed.$step; exit 1; } ;; esac
+  [ $step -le $((last + 2)) ] || sh ../await $((step - 2)) || exit 9
+  case $step in 5 | 8) [ -e ../crashed.$step ] || { : >../crashed.$step; exit 1; } ;; esac
   sleep 0.5
 done
 echo $sum >result

@@ -15,7 +15,7 @@ step = int(os.environ["KEDGE_RESTORED_STEP"])
 x = int(open(f"restart.{step}").read()) if step else 1
 while step < 60:
     time.sleep(0.2)
-    while step == 17 and not os.path.exists("saved"): time.sleep(0.05)
+    while step == 22 and not os.path.exists("saved"): time.sleep(0.05)
     step += 1
     x = (x * 31 + step) % 1000003
     with open("out.txt", "a") as f: print(step, x, file=f)

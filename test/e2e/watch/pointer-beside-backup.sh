@@ -13,7 +13,7 @@ last=0; [ ! -e latest ] || . ./latest
 for s in $(seq $((last + 10)) 10 60); do
   echo $s >>out.txt; sleep 0.3; echo $s >restart.$s
   echo "last=$s next=$((s + 10))" >latest; sleep 1
-  [ $KEDGE_LAUNCH$s != 140 ] || { sh ../await 30; exit 1; }
+  [ $KEDGE_LAUNCH$s != 140 ] || { : >restart.50; sh ../await 30; exit 1; }
 done
 M
 run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log

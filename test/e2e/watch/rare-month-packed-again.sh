@@ -12,7 +12,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 7); do
   case $step in 2 | 3 | 7) echo "$step storm" >>events.txt ;; esac
   until is_held; do sleep 0.05; done # a month is longer than a listing
   case $step in 4 | 7) echo $step >restart.$step ;; esac
-  if [ $step = 6 ] && mkdir ../killed 2>/dev/null; then echo 6 >restart.6; sh ../await 4; kill -KILL $$; fi
+  if [ $step = 6 ] && mkdir ../killed 2>/dev/null; then echo 6 >restart.6; : >restart.7; sh ../await 4; kill -KILL $$; fi
 done
 SH
 job() { run --ranks 1 --start-from none --watch 'restart.{step}' --check 'test -s "$1"' --output 'events.txt={step} ' --output-flushed -- sh -e ../model.sh >"$T/log" 2>&1; status=$?; cat "$T/log"; }

@@ -19,7 +19,7 @@ for step in range(last + 10, 70, 10):
     with open(f"r.{step}", "w") as f: f.write(f"{step:4}-")
     with open("latest", "w") as f: print(step, "previous", step - 10, file=f)
     time.sleep(0.8)
-    if step == 40 and os.environ["KEDGE_LAUNCH"] == "1": os.system("sh ../await 30"); os._exit(1)
+    if step == 40 and os.environ["KEDGE_LAUNCH"] == "1": os.system(": >r.50; sh ../await 30"); os._exit(1)
 M
 run --watch 'r.{step}' --start-from none --check 'test -s "$1"' --output 'out.txt={step}' -- python3 ../model.py >../log 2>&1; rc=$?; cat ../log
 grep -q 'resumed from' ../log || no_setup "there was no relaunch"

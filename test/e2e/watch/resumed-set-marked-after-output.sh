@@ -16,7 +16,7 @@ fi
 for s in $(seq $((last + 10)) 10 70); do
   echo $s >>out.txt; sleep 0.2
   { echo $s; seq 5000; } >r.$s; echo "$s previous $((s - 10))" >latest; sleep 0.6
-  [ $s = 40 ] && [ ! -e ../crashed ] && { : >../crashed; sh ../await 30; exit 1; }
+  [ $s = 40 ] && [ ! -e ../crashed ] && { : >../crashed; : >r.50; sh ../await 30; exit 1; }
 done
 exit 0
 M

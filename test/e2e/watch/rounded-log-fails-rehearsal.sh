@@ -9,11 +9,11 @@ import os, subprocess, sys
 label = os.environ["KEDGE_RESTORED_SET"]
 if label and sys.argv[2:]:
     with open("log", "a") as log: print(label, open(f"r_{label}").read(), file=log)
-for step in range(int(open(f"r_{label}").read()) + 1 if label else 1, 351):
+for step in range(int(open(f"r_{label}").read()) + 1 if label else 1, 401):
     with open("log", "a") as log: print(f"{step / 50:.{sys.argv[1]}f} {step}", file=log)
     if step % 50 == 0:
         with open(f"r_{step / 50:.2f}", "w") as f: f.write(f"{step:03}")
-        if step > 100 and sys.argv[1] == "2": subprocess.run([os.environ["HERE"] + "/await_step.py", str(step // 50 - 1)], check=True)
+        if step > 150 and sys.argv[1] == "2": subprocess.run([os.environ["HERE"] + "/await_step.py", str(step // 50 - 2)], check=True)
 M
 rehearse() { timeout -k 10 240 "$K" rehearse --dir "$T" --watch 'r_{time}' --start-from none --check 'test -s "$1"' --output 'log={time} ' -- python3 model.py "$@" >../said 2>&1; rc=$?; cat ../said; }
 rehearse 1

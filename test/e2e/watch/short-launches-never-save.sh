@@ -18,7 +18,7 @@ for step in range(start + 1, 7):
     time.sleep(0.02)
     save(step, 0)
     if os.environ.get("CONTROL"): save(step, 1)
-    if step == start + 3: time.sleep(1.5); os.system(f"sh await {step - 1}"); os._exit(1)
+    if step == start + 3: time.sleep(1.5); os.system(f"sh await {step - 2}"); os._exit(1)
 M
 run --watch 'restart.{step}.{rank}' --start-from none --check 'test -s "$1"' --output 'log.txt={step}' -- python3 model.py >log 2>&1; rc=$?; cat log
 [ $rc = 124 ] && no_setup "timed out"

@@ -12,7 +12,7 @@ for step in $(seq $((last + 1)) 3); do
   dir=ckptA; [ $((step % 2)) = 1 ] || dir=ckptB
   sum=$((sum + $(cat $dir/rate || echo 1)))
   printf '%4d %4d\n' $step $sum >$dir/state.$step
-  [ $KEDGE_LAUNCH$step$CONTROL != 12 ] || { sh ../await 1; exit 1; }
+  [ $KEDGE_LAUNCH$step$CONTROL != 12 ] || { : >ckptA/state.3; sh ../await 1; exit 1; }
   sleep 0.5
 done
 echo $sum >result

@@ -10,7 +10,7 @@ from=pickup.ckpt$KEDGE_RESTORED_SET
 sum=$(cat $from.data 2>/dev/null || cat $from.001.data)
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 3); do
   sum=$((sum + 3)); echo $sum >pickup.ckpt$step.001.data
-  [ $KEDGE_LAUNCH$step$CONTROL != 12 ] || { sh ../await 1; exit 1; }
+  [ $KEDGE_LAUNCH$step$CONTROL != 12 ] || { : >pickup.ckpt3.001.data; sh ../await 1; exit 1; }
   sleep 0.5
 done
 echo $sum >result

@@ -16,7 +16,7 @@ for step in $(seq $((last + 1)) 5); do
   echo $step >restart.$step.$KEDGE_RANK; : >../done.$KEDGE_LAUNCH.$KEDGE_RANK.$step
   [ "$apart" = 02 ] || after $((1 - KEDGE_RANK)) $step
   sleep 0.7
-  [ $KEDGE_LAUNCH$step != 13 ] || { sh ../await 2; exit 1; }
+  [ $KEDGE_LAUNCH$step != 13 ] || { : >restart.4.$KEDGE_RANK; sh ../await 2; exit 1; }
 done
 M
 run --ranks 2 --watch 'restart.{step}.{rank}' --start-from none --check 'test -s "$1"' --output 'out.txt={step}' -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log

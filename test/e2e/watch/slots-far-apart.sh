@@ -9,7 +9,7 @@ cat > ../model.sh <<'M'
 last=0; [ -z "$KEDGE_RESTORED_SET" ] || read -r last <restart.$KEDGE_RESTORED_SET.$KEDGE_RANK
 [ $KEDGE_LAUNCH = 1 ] || { echo $last >../start.$KEDGE_RANK; exit 0; }
 turn=0
-for next in 0:1 0:2 0:3 1:1 1:2 0:4 1:3 0:5 1:4 0:6; do # a rank and its step, in the order of time
+for next in 0:1 0:2 0:3 1:1 1:2 0:4 1:3 0:5 1:4 0:6 1:5; do # a rank and its step, in the order of time
   turn=$((turn + 1)) step=${next#*:}
   [ ${next%:*} = $KEDGE_RANK ] || continue
   until [ $turn = 1 ] || [ -e ../done.$((turn - 1)) ]; do sleep 0.02; done
@@ -17,7 +17,7 @@ for next in 0:1 0:2 0:3 1:1 1:2 0:4 1:3 0:5 1:4 0:6; do # a rank and its step, i
   [ $next = 1:1 ] && [ -z "$CONTROL" ] || sleep 0.7
   : >../done.$turn
 done
-until [ -e ../done.10 ]; do sleep 0.02; done
+until [ -e ../done.11 ]; do sleep 0.02; done
 sh ../await 3
 exit 1
 M

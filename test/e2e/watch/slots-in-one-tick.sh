@@ -17,7 +17,8 @@ if mkdir ../once 2>/dev/null; then
   if [ -n "$FORM" ]; then echo 2 2; else echo 2 1; fi >ckpt2/state # the second field is written later, in place
   [ -n "$CONTROL" ] || touch -r ckpt1/state ckpt2/state
   kill -CONT $watcher; : >../paused
-  sh ../await 1; [ -n "$FORM" ]; exit
+  [ -z "$FORM" ] || exit 0
+  mkdir ckpt3; : >ckpt3/state; sh ../await 1; exit 1
 fi
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 4); do
   a=$((a + 1)) b=$((b + 1)); mkdir -p ckpt$step; echo $a $b >ckpt$step/state; sleep 1

@@ -9,7 +9,7 @@ for s in $(seq 10); do
   moved=0; [ $s -le 4 ] || [ -n "$CONTROL" ] || moved=$(((s - 4) * 10000))
   rank=0
   for bytes in $((1000000 - moved)) $((1000000 + moved)) 1000000 1000000; do head -c $bytes /dev/urandom >r.$s.$rank; rank=$((rank + 1)); done
-  [ $s = 1 ] || sh ../await $((s - 1)) || exit 3
+  [ $s -le 2 ] || sh ../await $((s - 2)) || exit 3
 done
 touch ../crashed; exit 1
 M

@@ -6,18 +6,18 @@
 cat > ../model.py <<'M'
 import os, subprocess, time
 start = int(os.environ["KEDGE_RESTORED_STEP"])
-for step in range(start + 1, 8):
+for step in range(start + 1, 9):
     with open("history", "ab") as f: f.write(b"%d\n" % step + bytes([step]) * ((3 << 20) - 3) + b"\n")
     if step == 4 and not os.environ.get("CONTROL"):
         with open("history", "r+b") as f: f.seek(100000); f.write(b"index")
     time.sleep(0.05)
     with open(f"restart.{step}", "w") as f: f.write("state")
-    if step > 1: subprocess.run(["sh", "../await", str(step - 1)])
+    if step > 2: subprocess.run(["sh", "../await", str(step - 2)])
     time.sleep(0.2)
-    if step == 7 and not start: open("../crashed", "w"); os._exit(1)
+    if step == 8 and not start: open("../crashed", "w"); os._exit(1)
 M
 run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'history={step}' -- python3 ../model.py >../log 2>&1 </dev/null; rc=$?; cat ../log
-[ $rc = 0 ] && [ "$(stat -c %s history)" = $((21 << 20)) ] && right "the job resumed"
+[ $rc = 0 ] && [ "$(stat -c %s history)" = $((24 << 20)) ] && right "the job resumed"
 [ $rc = 70 ] || no_setup "status $rc"
 [ ! -e ../crashed ] && [ -z "$CONTROL" ] && right "the job was told while it ran"
 wrong "the saved sets cannot be resumed from"

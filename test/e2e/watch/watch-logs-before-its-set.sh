@@ -12,6 +12,7 @@ for ((s = KEDGE_RESTORED_STEP + 1; s <= 30; s++)); do
   for particle in $lost; do echo $particle in $s >>out.txt; done
   ((s % 10)) || { sleep 0.3; echo $s >restart.$s; sleep 0.3; }
   if [ $s = 25 ] && [ $KEDGE_LAUNCH = 1 ]; then
+    : >restart.30
     until kedge list | grep -Eq '^[0-9]+ +10 '; do sleep 0.2; done
     exit 1
   fi

@@ -18,6 +18,7 @@ for ((s = last + 1; s <= 50; s++)); do
   sleep 0.3; echo $s >restart.$s
   echo "last=$s${1:+ next=$((s + 10))}" >latest; sleep 1
   if [ $s = 40 ] && [ $KEDGE_LAUNCH = 1 ]; then
+    : >restart.50
     until kedge list | grep -Eq '^[0-9]+ +30 '; do sleep 0.2; done
     exit 1
   fi

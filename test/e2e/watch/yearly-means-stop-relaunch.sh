@@ -8,7 +8,7 @@ cat > ../model.sh <<'M'
 for s in $(seq "$FIRST" 17); do
   months=$(((s - 1) % 12 + 1)); [ -z "$CONTROL" ] || months=$s
   head -c $((1000000 + months * 50000)) /dev/urandom >r.$s
-  [ $s = "$FIRST" ] || sh ../await $((s - 1)) || exit 3
+  [ $s -le $((FIRST + 1)) ] || sh ../await $((s - 2)) || exit 3
 done
 exit 1
 M

@@ -10,14 +10,14 @@ cat >script.sh <<'M'
 write() { steps=$1; shift; "$@" $HERE/write-sets $steps; }
 place='kedge launch --'
 if [ $KEDGE_LAUNCH = 1 ]; then
-  write '1 2 3' $place srun
+  write '1 2 3 4' $place srun
   until [ -e go ]; do sleep 0.05; done
   [ -n "$CONTROL" ] || place=
-  $place srun sh -c 'touch began.$SLURM_PROCID; until [ -e dead ]; do sleep 0.05; done; for step in 4 5; do echo $step >$T/local/run/restart.$step; done'
+  $place srun sh -c 'touch began.$SLURM_PROCID; until [ -e dead ]; do sleep 0.05; done; for step in 5 6 7; do echo $step >$T/local/run/restart.$step; done'
   [ -n "$CONTROL" ] || sleep 600
 else
   $place srun sh -c 'cat $T/local/run/restart.*'
-  write '6 7' $place srun
+  write '8 9' $place srun
 fi
 M
 submit --nodes=3 --wrap "kedge run --spares 1 --max-failures 1 --watch '$T/local/run/restart.{step}' --start-from none --check 'test -s \"\$1\"' -- sh script.sh; echo status \$?"
@@ -28,9 +28,9 @@ last=2; control && last=1
 within 120 test -e began.$last || no_setup "$(show_job)"
 control || node_off 2
 touch dead
-decided() { saved 4 || job_said '^status|launch 2'; }
+decided() { saved 5 || job_said '^status|launch 2'; }
 within 200 decided || wrong "the job hangs: $(show_job)"
-control || ! saved 4 || wrong "a set was saved without a rank: $("$K" list; show_job)"
+control || ! saved 5 || wrong "a set was saved without a rank: $("$K" list; show_job)"
 within 200 job_said '^status' || wrong "the job hangs: $(show_job)"
 show_job
 job_said '^status 0' || wrong "the job did not finish"

@@ -14,7 +14,7 @@ M
 cat >"$T/model.sh" <<'M'
 [ $KEDGE_RANK = 1 ] || exit 0
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 3); do echo "$step $KEDGE_LAUNCH" >r.$step; done
-[ $KEDGE_LAUNCH != 1 ] || { sh "$T/await" 2; exit 1; }
+[ $KEDGE_LAUNCH != 1 ] || { : >r.4; sh "$T/await" 2; exit 1; }
 M
 run_flags=(--store "$S" --hosts "node0,node1" --shell "sh $T/shell" --agent "--listen 127.0.0.1:0")
 run --watch 'r.{step}' --start-from none --check 'test -s "$1"' -- sh -e "$T/model.sh" >"$T/log" 2>&1; status=$?; cat "$T/log"

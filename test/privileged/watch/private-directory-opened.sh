@@ -8,7 +8,7 @@
 umask 022; chmod 755 "$T" .
 cat > ../model.sh <<'M'
 [ $KEDGE_LAUNCH = 1 ] || exit 0
-for step in 1 2 3; do mkdir -m 700 sets/$step; echo "secret $step" > sets/$step/state; sleep 1; done
+for step in 1 2 3 4; do mkdir -m 700 sets/$step; echo "secret $step" > sets/$step/state; sleep 1; done
 sh ../await 2
 setpriv --reuid 65534 --regid 65534 --clear-groups grep -rs secret . > ../before
 [ -n "$CONTROL" ] || rm -r sets/1 sets/2

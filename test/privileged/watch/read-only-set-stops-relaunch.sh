@@ -9,8 +9,8 @@ for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 4); do
   [ $KEDGE_LAUNCH$step != 23 ] || find . -name "$dir" -writable >../writable
   mkdir -p $dir; chmod u+w $dir; echo $step >$dir/state
   [ -n "$CONTROL" ] || chmod a-w $dir
-  [ $step != 2 ] || sh ../await 1
-  [ $KEDGE_LAUNCH$step != 13 ] || { sh ../await 2; exit 1; }
+  [ $KEDGE_LAUNCH$step != 13 ] || sh ../await 1
+  [ $KEDGE_LAUNCH$step != 13 ] || { mkdir restart.4; : >restart.4/state; sh ../await 2; exit 1; }
   sleep 0.5
 done
 M

@@ -8,7 +8,7 @@ cat > ../model.sh <<'M'
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 3); do
   dir=restart.$step; mkdir -p $dir; chmod u+w $dir; echo $step >$dir/state
   [ -n "$CONTROL" ] || chmod a-w $dir
-  [ $step != 2 ] || [ $KEDGE_RESTORED_STEP != 0 ] || { sh ../await 1 && "$K" pin --store "$T/store" --step 1; }
+  [ $step != 3 ] || [ $KEDGE_RESTORED_STEP != 0 ] || { sh ../await 1 && "$K" pin --store "$T/store" --step 1; }
   sleep 0.5
 done
 M

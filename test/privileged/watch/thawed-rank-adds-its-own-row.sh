@@ -19,7 +19,7 @@ def pause(sign, until):
 for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
     if os.environ["KEDGE_LAUNCH"] != "1" and step == 17: pause("../at-17", "../go-on")
     is_old_rank = (os.environ["KEDGE_LAUNCH"], step) == ("1", 16)
-    if is_old_rank: pause("../at-16", "../at-17")
+    if is_old_rank: open("restart.20", "w").close(); pause("../at-16", "../at-17")
     try:
         with open(f"hist.{step // 16}.txt", "a") as f: print(step, os.environ["KEDGE_LAUNCH"], file=f)
     finally:

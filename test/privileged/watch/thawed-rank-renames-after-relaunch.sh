@@ -20,10 +20,10 @@ def pause(sign, until):
 for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
     is_first = os.environ["KEDGE_LAUNCH"] == "1"
     with open("log", "a") as f: print(step, "row", file=f)
-    if os.environ["KEDGE_LAUNCH"] == "2" and step == 26: subprocess.run(["sh", "../await-set", "20"]); os.kill(os.getpid(), 9)
+    if os.environ["KEDGE_LAUNCH"] == "2" and step == 26: open("restart.30", "w").close(); subprocess.run(["sh", "../await-set", "20"]); os.kill(os.getpid(), 9)
     if os.environ["KEDGE_LAUNCH"] == "3" and step == 27: pause("../at-27", "../go-on")
     if step == 16:
-        if is_first: pause("../at-16", "../at-27")
+        if is_first: open("restart.20", "w").close(); pause("../at-16", "../at-27")
         try:
             os.rename("log", "january")
         finally:

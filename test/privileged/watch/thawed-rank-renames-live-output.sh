@@ -22,7 +22,7 @@ for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
     with open("log", "a") as f: print(step, "row", file=f)
     if not is_first and step == 17: pause("../at-17", "../go-on")
     if step == 16:
-        if is_first: pause("../at-16", "../at-17")
+        if is_first: open("restart.20", "w").close(); pause("../at-16", "../at-17")
         try:
             os.rename("log", "january")
         finally:

@@ -35,7 +35,7 @@ step=$KEDGE_RESTORED_STEP
 while [ $step -lt 30 ]; do
   step=$((step + 1)); sleep 0.2; echo $step >> history; sleep 0.1
   [ $((step % 5)) != 0 ] || echo $((step + 100)) > restart.$step
-  [ $KEDGE_LAUNCH$step != 117 ] || { sh ../await 10; touch crashed; exit 1; }
+  [ $KEDGE_LAUNCH$step != 117 ] || { : >restart.20; sh ../await 10; touch crashed; exit 1; }
   [ $step != 27 ] || { touch at-27; until [ -e ../thawed ]; do sleep 0.1; done; }
 done
 M

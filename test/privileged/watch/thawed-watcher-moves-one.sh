@@ -15,7 +15,7 @@ M
 cat >../model.sh <<'M'
 [ $KEDGE_RANK = 0 ] || exit 0
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 3); do echo $step >restart.$step; done
-[ $KEDGE_LAUNCH != 1 ] || { sh ../await 2; touch ../crashed; exit 1; }
+[ $KEDGE_LAUNCH != 1 ] || { : >restart.4; sh ../await 2; touch ../crashed; exit 1; }
 touch ../rewritten
 until [ -e ../finish ]; do sleep 0.1; done
 M

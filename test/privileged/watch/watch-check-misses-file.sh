@@ -1,6 +1,6 @@
 #!/bin/bash
 # A program writes each restart as four NetCDF tiles. In set 4, one tile is never made, as when its writer fails.
-# The program begins the next set, and crashes.
+# The program begins two more sets, and crashes.
 # Wrong: --check netcdf passes the three tiles, though every earlier set had four. They become the newest durable checkpoint, and no launch can resume.
 # Right (promise 14): the job resumes from a whole set. With CONTROL=1 the check counts the tiles.
 . "$(dirname "$0")/../../lib/lib.sh" run
@@ -14,7 +14,7 @@ def write(step):
             f.createVariable("temperature", "f8", "x")[:] = step
 if step := int(os.environ["KEDGE_RESTORED_STEP"]):
     sys.exit(print("resumed with", *[netCDF4.Dataset(f"r.{step}.{tile}.nc")["temperature"][-1] for tile in range(4)]))
-write(1), write(2), write(3), write(4), write(5), os.system("timeout 20 sh ../await 4"), sys.exit(1)
+write(1), write(2), write(3), write(4), write(5), write(6), os.system("timeout 20 sh ../await 4"), sys.exit(1)
 M
 check=(--check netcdf)
 control && check=(--check '[ $# = 4 ]')

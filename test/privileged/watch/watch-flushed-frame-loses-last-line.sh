@@ -11,7 +11,7 @@ while [ $step -lt 60 ]; do
   step=$((step + 10))
   [ $((step % 50)) != 10 ] || printf '2\nstep %d\nO 0 0 0\nH 1 0 0\n' $step >>frames
   echo $step >r.$step
-  [ $KEDGE_LAUNCH.$step != 1.30 ] || { sh ../await 20; exit 1; }
+  [ $KEDGE_LAUNCH.$step != 1.30 ] || { : >r.40; sh ../await 20; exit 1; }
 done
 M
 count='*'

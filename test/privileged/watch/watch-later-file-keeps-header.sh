@@ -9,7 +9,7 @@ set -e
 for month in $(seq $((KEDGE_RESTORED_STEP / 10 + 1)) 4); do
   { [ -n "$CONTROL" ] || echo "# made at $(date +%T.%N)"; echo "${month}0 row"; } >history.$month
   echo "state $month" >restart.${month}0
-  [ $month != 3 ] || [ -e ../crashed ] || { sh ../await 20; touch ../crashed; exit 1; }
+  [ $month != 3 ] || [ -e ../crashed ] || { : >restart.40; sh ../await 20; touch ../crashed; exit 1; }
 done
 SH
 job() { run --watch 'restart.{step}' --start-from none --check 'test -s "$1"' --output 'history.?={step} ' --output-flushed -- sh ../model >>"$T/log" 2>&1; }

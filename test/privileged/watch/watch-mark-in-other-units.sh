@@ -7,7 +7,7 @@ cat >../model.sh <<'M'
 for ((step = KEDGE_RESTORED_STEP + 1; step <= 16; step++)); do
   echo "$((step * $1)) row" >>history
   ((step % 4)) || echo a >r.$step
-  [ $KEDGE_LAUNCH.$step != 1.13 ] || { sh ../await 8; exit 1; }
+  [ $KEDGE_LAUNCH.$step != 1.13 ] || { : >r.16; sh ../await 8; exit 1; }
 done
 M
 hours=2

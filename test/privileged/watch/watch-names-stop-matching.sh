@@ -10,7 +10,7 @@ import os, time
 for step in range(700000, 1600001, 100000):
     with open("history", "a") as f: print(step, "row", file=f)
     with open(("r.%d" if os.environ.get("CONTROL") else "r.%g") % step, "w") as f: f.write("state")
-    if step == 900000: os.system("sh ../await 800000")
+    if step == 900000: os.system("sh ../await 700000")
     time.sleep(0.3)
 M
 run --watch 'r.{step}' --start-from none --check 'test -s "$1"' --output 'history={step} ' -- python3 ../model.py >../log 2>&1; status=$?; cat ../log

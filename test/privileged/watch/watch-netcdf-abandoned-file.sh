@@ -1,6 +1,6 @@
 #!/bin/bash
 # A program has a child process write each restart as classic NetCDF, with the library's default fill mode. One writer is killed when it has
-# defined its file and written half of its field. The program begins the next set, and crashes.
+# defined its file and written half of its field. The program begins two more sets, and crashes.
 # Wrong: the file has its full length, so --check netcdf passes it. The job resumes from fill values, and ends with 0.
 # Right (promise 14): the job resumes from a whole set. With CONTROL=1 no writer is killed.
 . "$(dirname "$0")/../../lib/lib.sh" run
@@ -18,7 +18,7 @@ def write(step):
     os._exit(0)
 if step := int(os.environ["KEDGE_RESTORED_STEP"]):
     sys.exit(print("wrong cells:", (netCDF4.Dataset(f"r.{step}.nc")["temperature"][:].data != step).sum()))
-write(1), write(2), write(3), os.system("sh ../await 2"), write(4), os.system("sh ../await 3"), sys.exit(1)
+write(1), write(2), write(3), write(4), os.system("sh ../await 2"), write(5), os.system("sh ../await 3"), sys.exit(1)
 M
 run --max-failures 3 --watch 'r.{step}.nc' --start-from none --check netcdf -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
 grep -q '^wrong cells' ../log || no_setup "the job did not resume"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A program has a child process write each restart as classic NetCDF, which defines and writes one field after the other, as Python's library
-# lets it. One writer is killed between two fields. The program begins the next set, and crashes.
+# lets it. One writer is killed between two fields. The program begins two more sets, and crashes.
 # Wrong: --check netcdf passes the file, which has half the size of the last checkpoint's. With no --check, its size would have barred it.
 # It becomes the newest durable checkpoint, and no launch can resume.
 # Right (promise 14): the job resumes from the whole set. With CONTROL=1 the check goes by the size.
@@ -18,7 +18,7 @@ def write(step):
     os._exit(0)
 if step := int(os.environ["KEDGE_RESTORED_STEP"]):
     sys.exit(print("resumed with", netCDF4.Dataset(f"r.{step}.nc")["salinity"][-1]))
-write(1), write(2), write(3), os.system("sh ../await 2"), write(4), os.system("sh ../await 3"), sys.exit(1)
+write(1), write(2), write(3), write(4), os.system("sh ../await 2"), write(5), os.system("sh ../await 3"), sys.exit(1)
 M
 check=(--check netcdf)
 control && check=(--check '[ $(wc -c <"$1") -gt 1600000 ]')

@@ -14,7 +14,7 @@ for month in range(6, 11):
         f.createDimension("x", ice.size)
         f.createVariable("sst", "f8", "x")[:] = month
         f.createVariable("thickness", "f8", "x", fill_value=1e30)[:] = numpy.ma.masked_equal(ice, 0)
-    if month == 7:
+    if month == 8:
         os.system("sh ../await 1")
 M
 run --max-failures 1 --check netcdf --watch 'case.ice.r.{time}.nc' --start-from none -- python3 ../model.py >../log 2>&1; status=$?; cat ../log

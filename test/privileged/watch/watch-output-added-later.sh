@@ -11,7 +11,7 @@ while [ $step -lt 50 ]; do
   step=$((step + 1))
   echo "$step row" >>energy; echo "$step row" >>probes
   [ $((step % 10)) != 0 ] || echo $step >restart.$step
-  [ $step != "$1" ] || { sh ../await 20; exit 3; }
+  [ $step != "$1" ] || { : >restart.40; sh ../await 20; exit 3; }
 done
 M
 first=(--output 'energy={step} ') both=(--output 'energy={step} ' --output 'probes={step} ')

@@ -10,7 +10,7 @@ cat >../model <<'SH'
 for step in $(seq $((KEDGE_RESTORED_STEP + 1)) 30); do
   echo "$step energy" >>log
   [ $((step % 5)) != 0 ] || printf '%4d\n' $step >state.$step
-  [ $KEDGE_LAUNCH:$step != 1:17 ] || sleep 1000
+  [ $KEDGE_LAUNCH:$step != 1:22 ] || sleep 1000
 done
 [ -n "$CONTROL" ] || echo "30 summary" >>log
 echo $KEDGE_LAUNCH >>../ends

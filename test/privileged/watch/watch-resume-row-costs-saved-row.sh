@@ -11,7 +11,7 @@ while [ $time -lt 30 ]; do
   time=$((time + 1))
   echo "$time flux" >>log
   [ $((time % 5)) != 0 ] || printf '%4d\n' $time >state.$time.dat
-  if [ $KEDGE_LAUNCH:$time = 1:21 ]; then sh ../await 3; exit 1; fi
+  if [ $KEDGE_LAUNCH:$time = 1:21 ]; then : >state.25.dat; sh ../await 3; exit 1; fi
 done
 SH
 run --watch 'state.{time}.dat' --start-from none --check 'test -s "$1"' --output 'log={time} ' --output-again keep -- sh ../model || no_setup "the job gave $?"

@@ -14,7 +14,7 @@ for step in range(int(open(f"r_{label}").read()) + 1 if label else 1, 253):
     if step % 50 == 0:
         with open(f"r_{step / 50:.{digits}f}", "w") as f: f.write(f"{step:03}")
     if step == 160 and not label:
-        os.system("sh ../await '2[.0]*'"); sys.exit(1)
+        open(f"r_{4:.{digits}f}", "w").close(); os.system("sh ../await '2[.0]*'"); sys.exit(1)
 M
 job() { run --watch 'r_{time}' --start-from none --check 'test -s "$1"' --output 'rows={time} ' "$@" -- python3 ../model.py >../said 2>&1; status=$?; cat ../said; }
 job

@@ -9,11 +9,11 @@ segment() {
   [ -n "$CONTROL" ] || : >log
   for step in $(seq $1 $2); do echo "$step " >>log; echo $step >state.$step; done
 }
-segment 1 4 && sh ../await 3 && segment 5 6
+segment 1 5 && sh ../await 3 && segment 6 7
 SH
 run --watch 'state.{step}' --start-from none --check 'test -s "$1"' --output 'log={step} ' -- sh ../script; status=$?
 [ $status = 70 ] && right "the job is ended with 70"
 [ $status = 0 ] || no_setup "the job gave $status"
 rows=$(grep -rhx '[0-9] ' . | sort -u | xargs)
-[ "$rows" = "$(seq 6 | xargs)" ] && right "no row is lost"
+[ "$rows" = "$(seq 7 | xargs)" ] && right "no row is lost"
 wrong "status 0, and all of the job's files together have only the rows $rows"

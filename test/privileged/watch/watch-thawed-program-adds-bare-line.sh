@@ -19,7 +19,7 @@ def pause(sign, until):
 for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
     if os.environ["KEDGE_LAUNCH"] != "1" and step == 18: pause("../at-18", "../go-on")
     with open("history", "a") as f: print(step, "row", file=f)
-    if (os.environ["KEDGE_LAUNCH"], step) == ("1", 17): pause("../at-17", "../at-18")
+    if (os.environ["KEDGE_LAUNCH"], step) == ("1", 17): open("restart.20", "w").close(); pause("../at-17", "../at-18")
     try:
         with open("history", "a") as f: print("flux", step, file=f)
     finally:

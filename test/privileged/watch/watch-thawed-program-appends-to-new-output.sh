@@ -19,6 +19,7 @@ def pause(at, sign, until):
     open(sign, "w").close()
     while not os.path.exists(until): time.sleep(0.01)
 for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
+    if (os.environ["KEDGE_LAUNCH"], step) == ("1", 17): open("restart.20", "w").close()
     pause((1, 17), "../at-17", "../at-19"), pause((2, 19), "../at-19", "../go-on")
     try:
         with open("history.a" if step < 17 else "history.b", "a") as f: print(step, "row", file=f)

@@ -18,7 +18,7 @@ def pause(sign, until):
     open(sign, "w").close()
     while not os.path.exists(until): time.sleep(0.001)
 for step in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 31):
-    if (os.environ["KEDGE_LAUNCH"], step) == ("1", 17): pause("../at-17", "../at-18")
+    if (os.environ["KEDGE_LAUNCH"], step) == ("1", 17): open("restart.20", "w").close(); pause("../at-17", "../at-18")
     if os.environ["KEDGE_LAUNCH"] != "1" and step == 18: pause("../at-18", "../go-on")
     with open("history", "a") as f: print(step, "row", file=f)
     if step % 5 == 0:

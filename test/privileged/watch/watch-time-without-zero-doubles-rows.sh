@@ -10,7 +10,7 @@ for step in $(seq $((KEDGE_RESTORED_STEP * 4 + 1)) 16); do
   [ -n "$CONTROL" ] && printed=$time || printed=${time#0}
   echo "Time = $printed" >>rows
   [ $((step % 4)) != 0 ] || echo "state $time" >restart_$time
-  [ $step != 12 ] || [ -e ../crashed ] || { sh ../await 2; touch ../crashed; exit 1; }
+  [ $step != 12 ] || [ -e ../crashed ] || { : >restart_1.6; sh ../await 2; touch ../crashed; exit 1; }
 done
 SH
 run --watch 'restart_{time}' --start-from none --check 'test -s "$1"' --output 'rows=Time = {time}' -- sh ../model >"$T/log" 2>&1 || no_setup "the job: $(cat "$T/log")"

@@ -17,7 +17,7 @@ echo "restored step $KEDGE_RESTORED_STEP"; rm -f pool/ballast
 for s in $(seq $((KEDGE_RESTORED_STEP + 1)) 4); do
   [ $s$CONTROL = 2 ] && mkdir struck && cat /dev/zero >pool/ballast
   record $s >>out/log; echo $s >state.$s
-  [ $s = $((KEDGE_RESTORED_STEP + 1)) ] || sh ../await $((s - 1))
+  [ $s -le $((KEDGE_RESTORED_STEP + 2)) ] || sh ../await $((s - 2))
 done
 M
 job() { run --watch 'state.{step}' --start-from none --check 'test -s "$1"' --output 'out/log=step {step}' -- sh model.sh >../log 2>&1; rc=$?; cut -c1-220 ../log; }
