@@ -15,8 +15,8 @@ A program may make a set at its full size, and still fill it when it begins the 
 
 `--done`, a rename to the fixed name and an exit with 0 say outright that a set is finished, so those commit at once.
 
-So does a format or a command in `--check`. That is a trade: it spares OpenFOAM, LAMMPS and NetCDF jobs an interval at each failure, and 0.6.0's doubt did cover them where one node heard everything.
-A check that passes an unfilled file of full size, with a program that overlaps its sets, now gives a torn checkpoint. The manual says what a check must notice. To hold those sets too is one condition in `isSure`.
+In 0.7.0 a format or a command in `--check` did so too, which [was taken back](no-set-unsaved-in-silence.md). That was a trade: it spared OpenFOAM, LAMMPS and NetCDF jobs an interval at each failure, and 0.6.0's doubt did cover them where one node heard everything.
+A check that passes an unfilled file of full size, with a program that overlaps its sets, gave a torn checkpoint.
 
 ## What the prototype lacked
 

@@ -1,6 +1,6 @@
 # Rows in a program's own buffer are lost
 
-Test: `test/rehearse/mistakes_test.go`. A model found it before 0.5.0. Its trigger is a kill, in a program that breaks the rule to flush before each checkpoint.
+Script: `test/privileged/outputs/own-buffer-loses-rows.sh`, which is open. A model found it before 0.5.0. Its trigger is a kill, in a program that breaks the rule to flush before each checkpoint.
 
 **How it showed.** The job ends with 0, and lacks the row of step 4.
 
@@ -10,4 +10,4 @@ Test: `test/rehearse/mistakes_test.go`. A model found it before 0.5.0. Its trigg
 
 That was run under `strace`, up to the save of step 4. One model kept its rows in a buffer. The other made each three rows from the step's number, and so would lose none. Their 14 calls on the output were the same, as were the sizes of their 12 messages to the agent, and their files.
 
-**Outcome.** It is the program's mistake, and stays under "What Kedge cannot notice". `TestAnOwnBufferMustBeFlushed` has replaced the script. It shows that `kedge rehearse` finds the mistake and names the output, and calls the corrected program exact. In Python, such a descriptor is now also [refused until it is declared](../no-search-for-buffers.md#python).
+**Outcome.** The two programs above look alike and need different answers, so the bug stays open. `TestAnOwnBufferMustBeFlushed` shows that `kedge rehearse` finds the mistake and names the output, and calls the corrected program exact. In Python, such a descriptor is now also [refused until it is declared](../no-search-for-buffers.md#python).

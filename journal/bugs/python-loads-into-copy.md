@@ -13,4 +13,4 @@ That was run with a second model, which assigns the copy back and limits its cel
 
 **Built, and undone.** The first save refused an array that lay elsewhere than the one into which that name was loaded. The script's job then failed, as it should. But so did its control's, and the second model's, which are both right.
 
-**Outcome.** It is the program's mistake, and stays under "What Kedge cannot notice". The script now shows that `kedge rehearse` finds it and names the array, and calls the corrected program exact.
+**Outcome.** The fault itself [stays open](python-copy-is-not-assigned-back.md). The script now shows that `kedge rehearse` finds it and names the array, and calls the corrected program exact.

@@ -21,4 +21,4 @@ A model found it in 0.5.0, on the real programs.
 
 **What remains.** A script on a machine with none of the output's ranks is still not seen. Until it writes, which is after Kedge's last process has gone, the run is the same as one with no holder. Its line is kept, in `NAME.kedge-old`.
 
-That is [a mistake that Kedge cannot notice](remote-script-holds-output.md).
+That is [an open bug of its own](remote-script-holds-output.md).

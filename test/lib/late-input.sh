@@ -3,7 +3,7 @@ need run
 
 # A model calls this with the step of each set that it has written, so that a rehearsal's kills come at known places.
 cat >await-last <<'M'
-[ $(($1 - 20)) -le "$KEDGE_RESTORED_STEP" ] || exec "$AWAIT_STEP" $(($1 - 20))
+[ $(($1 - 20)) -le "$KEDGE_RESTORED_STEP" ] || [ ! -e r.$(($1 - 20)) ] || exec "$AWAIT_STEP" $(($1 - 20))
 M
 export AWAIT_STEP=$ROOT/test/e2e/watch/await_step.py
 

@@ -24,13 +24,13 @@ const anewSuffix = ".kedge-anew"
 // beginsAnew takes an output that the checkpoint counts, and reports whether its user has said so, now or before an earlier launch.
 func (m *mender) beginsAnew(output string, saved mark) bool {
 	isAsked := m.node.UsersTurn && exists(output+anewSuffix) && checkOwn(output+anewSuffix) == nil
-	return (isAsked || exists(signOf(output, "anew", saved))) && !saved.describes(output)
+	return (isAsked || exists(m.node.spares.sign(output, "anew", saved))) && !saved.describes(output)
 }
 
 // noteAnew leaves the sign.
 func (m *mender) noteAnew(output string, saved mark) error {
-	w, sign := m.node, signOf(output, "anew", saved)
-	w.anewSigns, m.present = append(w.anewSigns, sign), append(m.present, sparesDirs(output)...)
+	w, sign := m.node, m.node.spares.sign(output, "anew", saved)
+	w.anewSigns, m.present = append(w.anewSigns, sign), append(m.present, w.spares.dirs(output)...)
 	m.notes = append(m.notes, fmt.Sprintf("found the output %s moved away, so it begins anew without the %d bytes that the checkpoint counts", output, saved.Bytes))
 	if err := w.checkCurrent(); err != nil {
 		return err
@@ -47,7 +47,7 @@ func (m *mender) checkAllBack() error {
 			continue
 		}
 		// A finished job leaves a directory of spares only for an output that the program itself has moved.
-		if !w.UsersTurn || !w.AfterFinish || slices.ContainsFunc(sparesDirs(output), exists) {
+		if !w.UsersTurn || !w.AfterFinish || slices.ContainsFunc(w.spares.dirs(output), exists) {
 			return w.errGone(output)
 		} else if err := m.noteAnew(output, saved); err != nil {
 			return err

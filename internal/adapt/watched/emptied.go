@@ -72,8 +72,8 @@ func (s *spares) withPacked(read []string) marks {
 
 // chooseEmptied settles the mark of such an output for a restore. A month that its user has put back once is put back at every launch.
 func chooseEmptied(w *watcher, saved marks, key, output string, begins mark) error {
-	spares, _ := sparesOf(output) // the mending reports what cannot be read
-	missed, gone, sources := signOf(output, "missed", begins), signOf(output, "gone", mark{}), []string{output}
+	spares, _ := w.spares.paths(output) // the mending reports what cannot be read
+	missed, gone, sources := w.spares.sign(output, "missed", begins), w.spares.sign(output, "gone", mark{}), []string{output}
 	if exists(missed) {
 		sources = append(sources, spares...)
 	}

@@ -25,9 +25,9 @@ type endings struct {
 	missed error // ends the launch, once the other months have had their turn
 }
 
-// signOf is a directory, since the spares' directory has no files.
-func signOf(output, kind string, m mark) string {
-	dir := sparesDirs(output)[0]
+// sign is a directory, since the spares' directory has no files.
+func (s *spares) sign(output, kind string, m mark) string {
+	dir := s.dirs(output)[0]
 	return filepath.Join(dir, "..", fmt.Sprintf(".%s-%016x", kind, xxh3.HashString(fmt.Sprint(filepath.Base(dir), m.Bytes, m.Sum))))
 }
 
@@ -52,11 +52,11 @@ func endedAt(w *watcher, key string) marks {
 func (e *endings) choose(w *watcher, saved marks, key string) error {
 	e.months = map[string]*spare{}
 	for output, month := range w.saved.Ended {
-		paths, _ := sparesOf(output) // the mending reports what cannot be read
-		at, gone := slices.IndexFunc(paths, month.describes), signOf(output, "gone", mark{})
+		paths, _ := w.spares.paths(output) // the mending reports what cannot be read
+		at, gone := slices.IndexFunc(paths, month.describes), w.spares.sign(output, "gone", mark{})
 		switch {
 		case !w.matcher.isOutput(output):
-		case exists(signOf(output, "missed", month)), at < 0 && month.describes(output):
+		case exists(w.spares.sign(output, "missed", month)), at < 0 && month.describes(output):
 			saved[output] = month
 		case at >= 0:
 			e.months[output] = &spare{path: paths[at], holds: month, until: key, lengths: map[string]int64{}}
@@ -87,7 +87,7 @@ func (e *endings) left(w *watcher, output string, hasRecords bool) error {
 	if delete(e.months, output); month == nil || hasRecords {
 		return nil
 	}
-	sign, gone := signOf(output, "missed", month.holds), signOf(output, "gone", mark{})
+	sign, gone := w.spares.sign(output, "missed", month.holds), w.spares.sign(output, "gone", mark{})
 	// Without --output-flushed, the set was saved only once the next month had a record.
 	next, isMarked := w.trials.restored[output]
 	if hadRecords := isMarked && (!w.Flushed || next.first.key != ""); !hadRecords {
@@ -122,11 +122,12 @@ func (e *endings) settled() error {
 }
 
 // release follows the save of a later set.
-func (e *endings) release(restored *record) {
-	if e.months = nil; restored != nil {
+func (e *endings) release(w *watcher) {
+	e.months = nil
+	if restored := w.saved; restored != nil {
 		for _, months := range []marks{restored.Ended, restored.Emptied} {
 			for output, month := range months {
-				os.Remove(signOf(output, "missed", month))
+				os.Remove(w.spares.sign(output, "missed", month))
 			}
 		}
 	}

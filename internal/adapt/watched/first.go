@@ -159,7 +159,7 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 	}
 	for output, old := range before.Marks {
 		byJob := !exists(output) || before.WriterOf(output, w.Turn) == firststart.Job
-		if old.Bytes > 0 && w.brought == "" && byJob && !old.describes(output) && hasSpare(output, old) {
+		if old.Bytes > 0 && w.brought == "" && byJob && !old.describes(output) && w.spares.have(output, old) {
 			now.Marks[output] = old
 		}
 	}

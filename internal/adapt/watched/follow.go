@@ -230,12 +230,12 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 		return against, err
 	}
 	own := s.shapeOf(c.key, before)
-	if !s.isSure(c) {
-		s.holdBack(c, own)
-		return objection{}, nil
+	if s.isSure(c) {
+		s.held = &heldSet{c, own}
+		return s.commitHeld(ctx)
 	}
-	s.held = &heldSet{c, own}
-	return s.commitHeld(ctx)
+	s.holdBack(c, own)
+	return objection{}, nil
 }
 
 func writtenNs(files [][]slice) (newest int64) {

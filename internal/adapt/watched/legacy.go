@@ -70,10 +70,10 @@ func settleDoubt(ctx context.Context, store string, d doubt) error {
 	return nil
 }
 
-// adoptOldSpares moves what release 0.6.0 kept of an output to its directory of spares. That is one copy from a restore,
+// adoptOld moves what release 0.6.0 kept of an output to its directory of spares. That is one copy from a restore,
 // and, if the program has moved the output, an empty sign and the copies whose names begin with the sign's.
-func adoptOldSpares(output, real string) (err error) {
-	base, dir := filepath.Base(real), sparesDirs(output)[0]
+func (s *spares) adoptOld(output, real string) (err error) {
+	base, dir := filepath.Base(real), s.dirs(output)[0]
 	old := []string{filepath.Join(filepath.Dir(real), fmt.Sprintf(".kedge-spare-%08x-%.50s", uint32(xxh3.HashString(base)), base))}
 	if sign := filepath.Join(filepath.Dir(output), fmt.Sprintf(".kedge-moved-%016x", xxh3.HashString(filepath.Base(output)))); exists(sign) {
 		err = walk(filepath.Dir(output), func(path string, _ fs.DirEntry) bool {

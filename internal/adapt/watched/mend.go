@@ -2,10 +2,13 @@ package watched
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
@@ -29,7 +32,7 @@ func (m *mender) restore(key string, covered func(path string) bool) error {
 	outputs := slices.Concat(slices.Collect(maps.Keys(sizes)), slices.Collect(maps.Keys(m.marks)))
 	for _, dir := range where(w.matcher.output.dirs(), w.cares) {
 		real, _ := vfs.Real(dir) // the listing has reported one that leads nowhere
-		for _, root := range sparesRoots(real) {
+		for _, root := range m.node.spares.roots(real) {
 			entries, _ := os.ReadDir(root) // there may be none
 			for _, e := range entries {
 				outputs = append(outputs, filepath.Join(dir, e.Name()))
@@ -71,10 +74,10 @@ func (m *mender) mend(output string) error {
 	real, err := realOutput(output)
 	if err != nil || inArchive(real) {
 		return err
-	} else if err := adoptOldSpares(output, real); err != nil {
+	} else if err := m.node.spares.adoptOld(output, real); err != nil {
 		return err
 	}
-	paths, err := sparesOf(output)
+	paths, err := m.node.spares.paths(output)
 	if saved := m.marks[output]; err == nil && saved.Bytes > 0 && m.beginsAnew(output, saved) {
 		m.marks[output], err = mark{Bytes: client.NoOutput}, m.noteAnew(output, saved)
 	} else if err == nil && saved.Bytes > 0 && !saved.describes(output) {
@@ -91,7 +94,7 @@ func (m *mender) mend(output string) error {
 		m.redundant[path] = unread == nil && (whole.Bytes == 0 || whole.describes(output))
 	}
 	if exists(output) {
-		m.present = append(m.present, sparesDirs(output)...)
+		m.present = append(m.present, m.node.spares.dirs(output)...)
 	}
 	return err
 }
@@ -102,7 +105,27 @@ func (m *mender) putBack(path, output, real string) error {
 		return err
 	}
 	w.movedAside = append(w.movedAside, output)
-	return m.say([]string{"put back the saved rows of " + output + ", which had been emptied, replaced or moved away"}, os.Rename(path, real))
+	return m.say([]string{"put back the saved rows of " + output + ", which had been emptied, replaced or moved away"}, w.moveAcross(path, real))
+}
+
+// moveAcross renames a spare, or else copies it to its output's file system.
+func (w *watcher) moveAcross(path, real string) error {
+	if err := os.Rename(path, real); !errors.Is(err, unix.EXDEV) {
+		return err
+	}
+	whole, _, err := markOf(path, stampOf(path).Bytes)
+	copied := &spare{path: w.unfinished(real)}
+	defer os.Remove(copied.path)
+	if err == nil {
+		err = copied.fill(path, whole)
+	}
+	if err == nil {
+		err = os.Rename(copied.path, real)
+	}
+	if err = cmp.Or(err, vfs.Sync(filepath.Dir(real))); err != nil {
+		return err
+	}
+	return os.Remove(path)
 }
 
 // moveEmptyAside takes the empty outputs that did not exist at the set, which a rewind leaves. A program may insist on a new file.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -19,6 +20,7 @@ import (
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rights"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // fetch restores this node's part of the checkpoint, and compares it with the directories.
@@ -211,7 +213,12 @@ func (w *watcher) prepare(o order) (r report, err error) {
 }
 
 func (w *watcher) takeCare(shared []string) {
-	w.shared = shared
+	w.shared, w.spares.node, w.spares.local = shared, fmt.Sprint(w.Store, " ", w.Rank), nil
+	for _, dir := range w.matcher.output.dirs() {
+		if real, err := vfs.Real(dir); err == nil && !slices.Contains(shared, dir) {
+			w.spares.local = append(w.spares.local, real)
+		}
+	}
 	w.lister = &lister{matcher: w.matcher, node: w.Rank, own: where(w.matcher.dirs(), w.cares)}
 }
 

@@ -31,6 +31,8 @@ import (
 
 // spares has those that one node has made in this launch. It changes no others, so it can do no harm if it thaws.
 type spares struct {
+	node              string              // its job and its number in the launch, which a node that replaces it takes over
+	local             []string            // the real names of the directories on its own storage
 	of                map[string][]*spare // by output, oldest first
 	marks             marks               // of the set that is about to be saved
 	ended             marks               // and of the months that ended at it
@@ -53,6 +55,9 @@ type spare struct {
 
 var sparesName = fmt.Sprint(".kedge-spares-", os.Geteuid())
 
+// otherDirPrefix begins the name of a directory in there that stands for another directory of outputs.
+const otherDirPrefix = ".kedge-in-"
+
 // realOutput returns the file that an output's name leads to, or did before it was hidden.
 func realOutput(output string) (string, error) {
 	real, err := vfs.Real(output)
@@ -62,24 +67,38 @@ func realOutput(output string) (string, error) {
 	return real, err
 }
 
-// sparesRoots returns where the spares of a directory's files may be. New ones go to the first. A program may pack
-// any directory below its working directory, so theirs are kept above them, unless that is another file system.
-func sparesRoots(real string) []string {
-	roots := []string{filepath.Join(real, sparesName)}
-	here, _ := vfs.Real(".") // nothing lies below one that has gone
-	if below, is := strings.CutPrefix(real, here+"/"); is && here != "" && mountOf(real) == mountOf(here) && unix.Access(here, unix.W_OK) == nil {
-		return append([]string{filepath.Join(here, fmt.Sprintf("%s-%016x", sparesName, xxh3.HashString(below)))}, roots...)
+// roots returns where the spares of a directory's files may be. New ones go to the first. A node's own storage may be lost,
+// and a program may pack any directory below its working directory, so the spares of both are kept in that one.
+func (s *spares) roots(real string) []string {
+	beside := filepath.Join(real, sparesName)
+	here, unknown := vfs.Real(".")
+	name, isBelow := strings.CutPrefix(real, here+"/")
+	if real == here || unknown != nil || unix.Access(here, unix.W_OK) != nil {
+		return []string{beside}
+	} else if slices.Contains(s.local, real) {
+		name = s.node + " " + name
+	} else if !isBelow || mountOf(real) != mountOf(here) {
+		return []string{beside}
 	}
-	return roots
+	return []string{filepath.Join(here, sparesName, fmt.Sprintf("%s%016x", otherDirPrefix, xxh3.HashString(name))), beside}
 }
 
-// sparesDirs returns an output's directory in each of those.
-func sparesDirs(output string) (dirs []string) {
+// dirs returns an output's directory in each of those.
+func (s *spares) dirs(output string) (dirs []string) {
 	real, _ := realOutput(output) // the restore reports a name that leads nowhere
-	for _, root := range sparesRoots(filepath.Dir(real)) {
+	for _, root := range s.roots(filepath.Dir(real)) {
 		dirs = append(dirs, filepath.Join(root, filepath.Base(real)))
 	}
 	return dirs
+}
+
+// topOf returns the directory named sparesName that one of those lies in.
+func topOf(dir string) string {
+	root := filepath.Dir(dir)
+	if strings.HasPrefix(filepath.Base(root), otherDirPrefix) {
+		return filepath.Dir(root)
+	}
+	return root
 }
 
 // inArchive reports whether the user can make no file beside one.
@@ -90,27 +109,27 @@ func inArchive(real string) bool {
 
 func removeIfEmpty(dir string) { _, _ = os.Remove(dir), os.Remove(filepath.Dir(dir)) }
 
-func sparesOf(output string) (paths []string, err error) {
-	for _, dir := range where(sparesDirs(output), exists) {
+func (s *spares) paths(output string) (paths []string, err error) {
+	for _, dir := range where(s.dirs(output), exists) {
 		entries, unread := os.ReadDir(dir)
 		for _, e := range entries {
 			paths = append(paths, filepath.Join(dir, e.Name()))
 		}
-		err = cmp.Or(err, checkOwn(filepath.Dir(dir)), unread)
+		err = cmp.Or(err, checkOwn(topOf(dir)), unread)
 	}
 	return paths, err
 }
 
-// hasSpare reports whether a restore could put an output's marked rows back.
-func hasSpare(output string, m mark) bool {
-	paths, _ := sparesOf(output)
+// have reports whether a restore could put an output's marked rows back.
+func (s *spares) have(output string, m mark) bool {
+	paths, _ := s.paths(output)
 	return slices.ContainsFunc(paths, m.describes)
 }
 
 // add gives a new spare its path.
 func (s *spares) add(output string, c *spare) error {
 	s.of[output] = append(s.of[output], c)
-	dir := sparesDirs(output)[0]
+	dir := s.dirs(output)[0]
 	err := makeSparesDir(dir)
 	if err == nil {
 		c.path = filepath.Join(dir, rand.Text())
@@ -119,7 +138,7 @@ func (s *spares) add(output string, c *spare) error {
 }
 
 func makeSparesDir(dir string) error {
-	if err := cmp.Or(vfs.MakeDir(filepath.Dir(dir), private), checkOwn(filepath.Dir(dir))); err != nil {
+	if err := cmp.Or(vfs.MakeDir(topOf(dir), private), checkOwn(topOf(dir))); err != nil {
 		return err
 	}
 	return vfs.MakeDir(dir, private)
@@ -205,7 +224,7 @@ func (s *spares) keep(output, key string, m mark) error {
 		err = c.fill(output, m)
 	}
 	if err != nil {
-		return fmt.Errorf("keep a spare copy of the first %d bytes of %s in %s: %w", m.Bytes, output, sparesDirs(output)[0], err)
+		return fmt.Errorf("keep a spare copy of the first %d bytes of %s in %s: %w", m.Bytes, output, s.dirs(output)[0], err)
 	}
 	c.until = max(c.until, key)
 	return nil
@@ -269,7 +288,7 @@ func (s *spares) dropNeedless() {
 // putSpareAside gives a spare its output's name, in a directory that users can see.
 func putSpareAside(path string) (notes []string, err error) {
 	dir := filepath.Dir(path)
-	aside := filepath.Join(dir, "../..", asideName(), filepath.Base(dir))
+	aside := filepath.Join(topOf(dir), "..", asideName(), filepath.Base(dir))
 	if err := cmp.Or(os.MkdirAll(filepath.Dir(aside), private), os.Rename(path, aside)); err != nil {
 		return nil, fmt.Errorf("put a spare aside: %w", err)
 	}

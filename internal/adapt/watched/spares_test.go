@@ -199,10 +199,11 @@ func TestSparesLieAboveTheirDirectoryAndAreAlsoFoundInIt(t *testing.T) {
 	appendTo(t, filepath.Join("history", sparesName, "log", "of-0.7.0"), rowsOf(1, 3))
 	m, _, err := markOf("history/log", stampOf("history/log").Bytes)
 	require.NoError(t, err)
-	require.True(t, hasSpare("history/log", m))
-	require.NoError(t, (&spares{of: map[string][]*spare{}}).keep("history/log", stepKey(3), m))
+	s := &spares{of: map[string][]*spare{}}
+	require.True(t, s.have("history/log", m))
+	require.NoError(t, s.keep("history/log", stepKey(3), m))
 	require.NoError(t, os.RemoveAll("history"))
-	require.True(t, hasSpare("history/log", m))
+	require.True(t, s.have("history/log", m))
 }
 
 func TestASpareIsPrivateAndComesBackWithItsOutputsRights(t *testing.T) {

@@ -337,7 +337,7 @@ func (w *watcher) release(floor string, superseded []string) (r report, err erro
 	maps.DeleteFunc(w.rotations.outlived, func(key string, _ []string) bool { return key <= floor })
 	w.departures.release(floor)
 	w.packers.release(floor)
-	w.endings.release(w.saved)
+	w.endings.release(w)
 	for ; len(w.anewSigns) > 0; w.anewSigns = w.anewSigns[1:] {
 		removeIfEmpty(w.anewSigns[0])
 	}

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched job's script copies its starting set in, once, and then runs the model, which has an output, and takes each new set's checksum. The model crashes before its first set.
 # Wrong: the next launch moves the input aside as the job's own unsaved work. The model starts cold, and the job ends with 0 and a wrong result.
-# Right: the result of an unbroken run, or a refusal with nothing saved. CONTROL=1 leaves out the crash.
+# Right (promise 14): the result of an unbroken run, or a refusal with nothing saved. CONTROL=1 leaves out the crash.
 . "$(dirname "$0")/../../lib/lib.sh" run
 mkdir ../spin-up; echo 5000 >../spin-up/r.100
 cat >../model.sh <<'M'

@@ -26,7 +26,7 @@ node_off 1
 within 150 test -s status || no_setup "$(cat job.out)"
 grep '^kedge' job.out
 [ "$(cat status)" = 0 ] || wrong "status $(cat status)"
-for rank in 0 2 3; do
+for rank in 0 1 2 3; do
   [ "$(cat log.$rank)" = "$(seq -f "%g of rank $rank" 12)" ] || wrong "status 0, and the log of rank $rank has: $(xargs <log.$rank)"
 done
-right "the ranks that lost no node have their whole logs"
+right "every rank has its whole log"

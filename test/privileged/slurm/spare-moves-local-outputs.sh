@@ -1,7 +1,7 @@
 #!/bin/bash
 # A watched script runs a model whose ranks keep their restart files and an appended log on their nodes' own disks. The second of four nodes dies.
 # Wrong: the ranks of the later nodes each move by one node, and find another rank's log under the name of their own. The restore refuses that, for good.
-# Right, as in 0.3.0: the job finishes, and the ranks that lost no node have each step once in one file. CONTROL=1 gives srun itself as the command.
+# Right, as in 0.3.0: the job finishes, and every rank has each step once in one file. CONTROL=1 gives srun itself as the command.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 cat >model <<'M'
@@ -23,7 +23,7 @@ node_off 1
 within 150 test -s status || no_setup "$(cat job.out)"
 grep '^kedge' job.out
 [ "$(cat status)" = 0 ] || wrong "status $(cat status)"
-for rank in 0 2 3; do
+for rank in 0 1 2 3; do
   [ "$(cat log.$rank)" = "$(seq -f "%g of rank $rank" 8)" ] || wrong "status 0, and the log of rank $rank has: $(xargs <log.$rank)"
 done
-right "the ranks that lost no node have their whole logs"
+right "every rank has its whole log"
