@@ -48,7 +48,7 @@ func (m *mender) checkAllBack() error {
 		}
 		// A finished job leaves a directory of spares only for an output that the program itself has moved.
 		if !w.UsersTurn || !w.AfterFinish || slices.ContainsFunc(w.spares.dirs(output), exists) {
-			return w.errGone(output)
+			return m.errGone(output)
 		} else if err := m.noteAnew(output, saved); err != nil {
 			return err
 		}
@@ -74,11 +74,11 @@ func (m *mender) useUpWords() (err error) {
 	return err
 }
 
-func (w *watcher) errGone(output string) error {
-	where := ""
+func (m *mender) errGone(output string) error {
+	w, from := m.node, ""
 	if w.saved != nil && w.saved.Host != w.Host && !slices.Contains(w.shared, filepath.Dir(output)) {
-		where = " from the storage of " + cmp.Or(w.saved.Host, "the node that wrote it")
+		from = " from the storage of " + cmp.Or(w.saved.Host, "the node that wrote it")
 	}
 	return errcode.New(errcode.Mismatch, "%s is gone, and no spare has its saved rows; put back the file that had this name at the checkpoint%s, "+
-		"or to begin it anew, make the file %s and run the job again", output, where, output+anewSuffix)
+		"or to begin it anew, make the file %s and run the job again", output, from, output+anewSuffix)
 }

@@ -113,7 +113,7 @@ func (s *Session) judgeVersion(ctx context.Context, c set, files [][]slice) (obj
 		return changedMeanwhile, nil
 	}
 	s.fixed.candidateAt = slices.Concat(files...)[0].At
-	if against := s.judgeValues(c, s.shapeOf(c.key, files)); against.why != "" {
+	if against := (values{s}).judgeValues(c, s.shapeOf(c.key, files)); against.why != "" {
 		return against, nil
 	}
 	if s.size() == 0 {
@@ -123,21 +123,6 @@ func (s *Session) judgeVersion(ctx context.Context, c set, files [][]slice) (obj
 		}
 	}
 	return s.judgeBySizes(ctx, fmt.Sprint(c.step), s.shapeOf(c.key, files))
-}
-
-// judgeValues has no next set to go by. So a version with fewer values than the last counts only if the one before it had fewer too.
-func (s *Session) judgeValues(c set, own shape) objection {
-	why := unfilled(s.Patterns, own, s.whole)
-	if against := s.judgeVariables(own, s.whole); against.why != "" || why == "" || c.proof == exited {
-		return against
-	}
-	s.ledger.entries[c.key].shape = own
-	for key, e := range s.ledger.entries {
-		if key != c.key && e.shape != nil {
-			return objection{}
-		}
-	}
-	return objection{why: why + ", so only another like it can show that it is whole", kind: harmless}
 }
 
 // renames hears of the files that this node's processes rename to a path.

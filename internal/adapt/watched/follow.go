@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -88,7 +87,7 @@ func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 	}
 	if err := s.measure(ctx, finished); err != nil {
 		return err
-	} else if err := s.checkSmaller(ctx, finished); err != nil {
+	} else if err := s.chooser.checkSmaller(ctx, finished); err != nil {
 		return err
 	} else if err := s.settleHeld(ctx, finished); err != nil {
 		return err
@@ -98,62 +97,17 @@ func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 	if newest := slices.IndexFunc(finished, s.isSure); newest >= 0 {
 		unsure = finished[:newest]
 	}
-	last, err := s.saveSome(ctx, slices.DeleteFunc(slices.Clone(finished), func(c set) bool { return !s.isSure(c) }))
+	last, err := s.chooser.saveSome(ctx, slices.DeleteFunc(slices.Clone(finished), func(c set) bool { return !s.isSure(c) }))
 	if err == nil && last.kind != outage {
-		_, err = s.saveSome(ctx, unsure)
+		_, err = s.chooser.saveSome(ctx, unsure)
 	}
 	if err != nil {
 		return err
 	}
 	s.ledger.noteRemoved(present)
 	s.notePartial(sets, ended)
-	s.noteOverdue()
+	s.chooser.noteOverdue()
 	return nil
-}
-
-// saveSome takes finished sets, newest first. It saves those that the rule names, and then the newest that it can.
-// It stops at one that is held, and returns the last objection.
-func (s *Session) saveSome(ctx context.Context, finished []set) (against objection, err error) {
-	tried := map[string]bool{}
-	try := func(c set) {
-		e := s.ledger.entries[c.key]
-		if isOver := err != nil || against.kind == outage || s.held != nil; isOver || e == nil || e.isTorn || tried[c.key] {
-			return
-		}
-		c.step, tried[c.key] = s.stepOf(c.key), true
-		if against, err = s.save(ctx, c); err == nil && against.why != "" {
-			s.ledger.object(c.key, against)
-		}
-	}
-	for _, c := range slices.Backward(finished) {
-		if s.ledger.entries[c.key] != nil && s.isNamed(c.key, s.step) {
-			try(c)
-		}
-	}
-	for _, c := range finished {
-		try(c)
-	}
-	return against, err
-}
-
-// stepOf returns the step that a set is saved under. Without {step}, that counts the sets.
-func (s *Session) stepOf(key string) int64 {
-	if s.naming != byStep {
-		return max(s.step, 0) + int64(len(s.ledger.setsBefore(key))) + 1
-	}
-	step, _ := strconv.ParseInt(s.ledger.entries[key].label, 10, 64) // 18 digits always fit
-	return step
-}
-
-// noteOverdue objects to the sets that still wait for a sign, though the program has gone on for long enough to give one.
-func (s *Session) noteOverdue() {
-	keys := s.ledger.sets()
-	for _, key := range keys[:max(len(keys)-hopeless, 0)] {
-		if e := s.ledger.entries[key]; e.against.why == "" && (!e.isFinished || s.held != nil && key > s.held.key) {
-			s.ledger.object(key, objection{why: "too few later sets have as many files, so some rank may still be writing; " +
-				"if each rank has its own, put {rank} in the pattern, and if whole sets differ so, give a command as --check"})
-		}
-	}
 }
 
 // measure notes the shapes of finished sets, until the job has a whole one. A check of their format does not notice a missing file.
@@ -252,7 +206,7 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	o := order{Verb: commit, Step: c.step, Label: c.label, Read: s.resumed == readSet, Began: s.began, Foreign: !c.own, Paths: s.packed, Later: s.later}
 	var loud bool
 	if o.Hold, loud = s.hold(); s.Prune {
-		o.Superseded = s.superseded(c.key)
+		o.Superseded = s.chooser.superseded(c.key)
 	}
 	if e := s.ledger.entries[c.key]; s.Saving != nil && e != nil && e.isSet {
 		if err := s.Saving(c.step, e.written); err != nil {
@@ -274,7 +228,7 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if s.step, s.whole, s.prunable = c.step, own, nil; c.own {
 		s.prunable = []string{c.label}
 	}
-	s.sayPassedOver(c)
+	s.chooser.sayPassedOver(c)
 	s.ledger.saved(c.key)
 	_, err = s.ask(ctx, func(int) order { return order{Verb: release, Key: c.key, Superseded: o.Superseded} })
 	return objection{}, err

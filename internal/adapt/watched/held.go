@@ -33,26 +33,6 @@ func (s *Session) isSure(c set) bool {
 	return true
 }
 
-// checkSmaller has a command judge the later sets that have fewer files than the held one. It answers for that number, so a set that it passes lacks no rank.
-func (s *Session) checkSmaller(ctx context.Context, finished []set) error {
-	for _, c := range finished {
-		e := s.ledger.entries[c.key]
-		if s.held == nil || !s.hasCommand() || s.isSure(s.held.set) || c.key <= s.held.key || e.hasAllFiles {
-			continue
-		}
-		_, against, err := s.inspect(ctx, c.key)
-		if err == nil && against.why == "" {
-			var reports []report
-			reports, err = s.askAll(ctx, check)
-			e.hasAllFiles = s.objections(reports).why == ""
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // holdBack takes a set that has been copied. The log explains only the launch's first.
 func (s *Session) holdBack(c set, own shape) {
 	s.held = &heldSet{c, own}
@@ -76,7 +56,7 @@ func (s *Session) settleHeld(ctx context.Context, finished []set) error {
 	reports, err := s.ask(ctx, func(int) order { return order{Verb: confirm, Key: h.key} })
 	if err != nil {
 		return err
-	} else if s.objections(reports).why != "" || s.ledger.hasGrown(h.set) {
+	} else if s.objections(reports).why != "" || s.ledger.entries[h.key].outnumbers(h.set) {
 		return s.dropHeld(ctx)
 	}
 	if err := s.admit(); err != nil {
@@ -92,7 +72,7 @@ func (s *Session) settleHeld(ctx context.Context, finished []set) error {
 // commitHeld takes a held set that is sure. One that may lack values stays held until a later set can tell.
 func (s *Session) commitHeld(ctx context.Context) (objection, error) {
 	h := s.held
-	against, isKnown, err := s.judgeByNext(ctx, h.key, h.shape)
+	against, isKnown, err := (values{s}).judgeByNext(ctx, h.key, h.shape)
 	if err != nil || !isKnown {
 		return objection{}, err
 	} else if against.why != "" {

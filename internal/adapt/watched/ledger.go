@@ -114,9 +114,9 @@ func (l *ledger) begunAfter(key string, p part, files int) (labels int) {
 	return labels
 }
 
-// hasGrown reports whether a set has been seen with more files than these.
-func (l *ledger) hasGrown(c set) bool {
-	for p, count := range l.entries[c.key].files {
+// outnumbers reports whether some part has been seen with more files than it has in c.
+func (e *entry) outnumbers(c set) bool {
+	for p, count := range e.files {
 		if count > c.files[p] {
 			return true
 		}

@@ -105,16 +105,16 @@ func (m *mender) putBack(path, output, real string) error {
 		return err
 	}
 	w.movedAside = append(w.movedAside, output)
-	return m.say([]string{"put back the saved rows of " + output + ", which had been emptied, replaced or moved away"}, w.moveAcross(path, real))
+	return m.say([]string{"put back the saved rows of " + output + ", which had been emptied, replaced or moved away"}, m.moveAcross(path, real))
 }
 
 // moveAcross renames a spare, or else copies it to its output's file system.
-func (w *watcher) moveAcross(path, real string) error {
+func (m *mender) moveAcross(path, real string) error {
 	if err := os.Rename(path, real); !errors.Is(err, unix.EXDEV) {
 		return err
 	}
 	whole, _, err := markOf(path, stampOf(path).Bytes)
-	copied := &spare{path: w.unfinished(real)}
+	copied := &spare{path: m.node.unfinished(real)}
 	defer os.Remove(copied.path)
 	if err == nil {
 		err = copied.fill(path, whole)

@@ -219,7 +219,7 @@ func (j *trial) launch(run string, ordersLeft int) (from int, flaw string, err e
 	s, err := NewSession(ctx, Config{Patterns: j.patterns, Run: run, Store: "/store", Ranks: modelRanks, Say: func(string) {}})
 	require.NoError(j, err)
 	if rule := retention.Stored(j.rule); j.rule != "" {
-		s.rule.Store(&rule)
+		s.chooser.rule.Store(&rule)
 	}
 	var watchers []*watcher
 	for node := range modelNodes {

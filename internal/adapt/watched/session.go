@@ -9,11 +9,9 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/store"
 )
@@ -68,21 +66,21 @@ type Session struct {
 	// ask gives each node its order, and returns their answers.
 	ask             func(ctx context.Context, orderFor func(node int) order) ([]report, error)
 	arrived         chan arrival
-	parting         chan report                    // has room for all, so it outlives the context
-	deafen          func()                         // to all other reports
-	stirred         bool                           // some node's sets have changed since the last look
-	ended           bool                           // the program has exited with 0
-	shared          []string                       // directories
-	moved           []string                       // aside, before the launch
-	step            int64                          // of the newest checkpoint, or -1
-	began, lasted   int64                          // the step that was restored, and how many sets the launch that saved it had written
-	world           world                          // as last reported
-	whole           shape                          // of the newest checkpoint, or else of the starting set
-	prunable        []string                       // the labels of that checkpoint, and of the sets before it that may be left
-	held            *heldSet                       // while one waits for its commit
-	packed          []string                       // the outputs that have been read since the set that is staged
-	later           []string                       // and the shared ones that have been made since
-	rule            atomic.Pointer[retention.Rule] // nil until it is known
+	parting         chan report // has room for all, so it outlives the context
+	deafen          func()      // to all other reports
+	stirred         bool        // some node's sets have changed since the last look
+	ended           bool        // the program has exited with 0
+	shared          []string    // directories
+	moved           []string    // aside, before the launch
+	step            int64       // of the newest checkpoint, or -1
+	began, lasted   int64       // the step that was restored, and how many sets the launch that saved it had written
+	world           world       // as last reported
+	whole           shape       // of the newest checkpoint, or else of the starting set
+	prunable        []string    // the labels of that checkpoint, and of the sets before it that may be left
+	held            *heldSet    // while one waits for its commit
+	packed          []string    // the outputs that have been read since the set that is staged
+	later           []string    // and the shared ones that have been made since
+	chooser         chooser
 	ledger          ledger
 	fixed           fixed
 	bare            map[located]bareLines
@@ -128,8 +126,8 @@ func NewSession(ctx context.Context, c Config) (*Session, error) {
 		case <-ctx.Done():
 		}
 	}
-	if c.ReadRule != nil {
-		go s.followRule(ctx)
+	if s.chooser.s = s; c.ReadRule != nil {
+		go s.chooser.followRule(ctx)
 	}
 	known := func(node string) bool { _, ok := numbers[node]; return ok }
 	for link := range links {

@@ -94,47 +94,6 @@ func (s *Session) differences(own, like shape) (less, more string) {
 	return less, more
 }
 
-// unfilled says how a set has the values of fewer NetCDF variables than another.
-func unfilled(p Patterns, own, like shape) string {
-	if has, had := own.variables().Filled, like.variables().Filled; has < had && !p.hasCommand() {
-		return fmt.Sprintf("it has the values of %d variables, and an earlier set of %d", has, had)
-	}
-	return ""
-}
-
-// judgeVariables refuses a set that is smaller than another because its writer has not defined all of its variables.
-func (s *Session) judgeVariables(own, like shape) objection {
-	if has, had := own.variables().Defined, like.variables().Defined; has < had && own.bytes() < like.bytes() && !s.hasCommand() {
-		return objection{why: fmt.Sprintf("it has %d variables, and an earlier set %d; if whole sets differ so, give a command as --check", has, had), kind: short}
-	}
-	return objection{}
-}
-
-// judgeByNext takes a set that is otherwise whole. A variable that its writer never came to looks like one that
-// is masked everywhere, or has no record, as when ice has melted. But that lasts, so the next set has no more values.
-func (s *Session) judgeByNext(ctx context.Context, key string, own shape) (against objection, isKnown bool, err error) {
-	like := s.whole
-	if like == nil {
-		like = s.ledger.largestBefore(key)
-	}
-	why := unfilled(s.Patterns, own, like)
-	if why == "" || s.naming == byRename {
-		return against, true, nil
-	}
-	for _, later := range where(s.ledger.sets(), func(other string) bool { return other > key && s.ledger.entries[other].isFinished }) {
-		files, unread, err := s.inspect(ctx, later)
-		if err != nil {
-			return against, false, err
-		} else if next := s.shapeOf(later, files); unread.why == "" && next.files() > 0 {
-			if next.variables().Filled > own.variables().Filled {
-				against = objection{why: why + ", and the next has more again, so its writer may have failed", kind: short}
-			}
-			return against, true, nil
-		}
-	}
-	return against, s.ended, nil
-}
-
 func (s *Session) title(p part) string {
 	text := strings.ReplaceAll(s.restart[p.Pattern].text, rankField, p.Rank)
 	if p.Rank == "" && !slices.Contains(s.shared, s.restart[p.Pattern].dir) {
@@ -177,7 +136,7 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 		like, whose = s.ledger.largestBefore(c.key), "an earlier set"
 	}
 	if less, _ := s.differences(own, like); less == "" {
-		if against := s.judgeVariables(own, like); against.why != "" {
+		if against := (values{s}).judgeVariables(own, like); against.why != "" {
 			return against, nil
 		}
 	}

@@ -15,7 +15,7 @@ done
 exit 1
 M
 for ranks in 1 2; do
-  KEDGE_STORE=$S run --ranks $ranks --watch 'bergs.{step}.*' --start-from none --check '[ $# = "$(cat "$1")" ]' -- sh ../model.sh >../log 2>&1; status=$?; cat ../log
+  run --ranks $ranks --watch 'bergs.{step}.*' --start-from none --check '[ $# = "$(cat "$1")" ]' -- sh ../model.sh >../log 2>&1; status=$?; cat ../log
   [ $status = 0 ] && [ "$(cat ../resumed)" -ge 4 ] || wrong "with $ranks ranks, status $status, and the job resumed from the step $(cat ../resumed)"
   rm -rf ./* ./.kedge-* "$S" "$T/disk"; new_store
 done

@@ -17,11 +17,9 @@ for month in range(int(os.environ["KEDGE_RESTORED_STEP"]) + 1, 10):
             f.createDimension("i", None)
             for name in "lon", "lat", "mass":
                 f.createVariable(name, "f8", "i")[:bergs] = [1.5] * bergs
-    if month > 2: os.system(f"sh ../await {month - 2}")
+    if month > 2: os.system(f'timeout 10 "$HERE/await_step.py" {month - 2}')
 M
-job() { run --check netcdf --watch 'ocean.{step}.*.nc' --watch 'icebergs.{step}.*.nc' --start-from none -- python3 ../model.py >../log 2>&1; status=$?; cat ../log; }
-job
+run --check netcdf --watch 'ocean.{step}.*.nc' --watch 'icebergs.{step}.*.nc' --start-from none -- python3 ../model.py >../log 2>&1; status=$?; cat ../log
 [ $status != 124 ] || no_setup "timed out"
 [[ "$status $(steps durable)" != 0*9 ]] || grep -q 'is not saved' ../log || right "every set was saved"
-first=$status; job
-wrong "status $first, and $status when it is run again; durable: $(steps durable); $(grep -m1 'is not saved' ../log)"
+wrong "status $status; durable: $(steps durable); $(grep -m1 'is not saved' ../log)"

@@ -20,6 +20,6 @@ job 2000
 for step in $(seq 500 100 2000); do
   ((step % 300)) || [[ " $(steps durable) " == *" $step "* ]] || wrong "status $status, and the store lacks the step $step: $(steps durable)"
 done
-saves=$(ask list "max(c['id'] for c in j)")
-[ "$saves" = 20 ] || grep -q 'passed over' "$T/log" || wrong "only $saves of 20 sets were saved, and the log is silent"
+saves=$(ask list "max(c['id'] for c in j) % 1000") # IDs count from 1 in each epoch
+[ "$saves" = 16 ] || grep -q 'passed over' "$T/log" || wrong "only $saves of 16 sets were saved, and the log is silent"
 right "every month is durable"

@@ -26,17 +26,17 @@ func sessionWith(t *testing.T, steps ...int) (*Session, *[]string) {
 func TestAnUnsavedSetThatTheRuleNamesIsNotPruned(t *testing.T) {
 	s, said := sessionWith(t, 80, 110, 140, 170)
 	s.step = 50
-	require.Empty(t, s.superseded(stepKey(170)), "the rule is not known")
+	require.Empty(t, s.chooser.superseded(stepKey(170)), "the rule is not known")
 	rule := retention.Stored("2,100steps:5")
-	s.rule.Store(&rule)
-	require.Equal(t, []string{"80", "140"}, s.superseded(stepKey(170)))
-	s.sayPassedOver(set{key: stepKey(170), label: "170"})
+	s.chooser.rule.Store(&rule)
+	require.Equal(t, []string{"80", "140"}, s.chooser.superseded(stepKey(170)))
+	s.chooser.sayPassedOver(set{key: stepKey(170), label: "170"})
 	require.Equal(t, []string{"passed over 3 sets, from 80 to 140, for the later set 170"}, *said)
 }
 
 func TestASetThatThreeLaterOnesHavePassedCounts(t *testing.T) {
 	s, said := sessionWith(t, 1, 2, 3, 4, 5, 6)
-	s.noteOverdue()
+	s.chooser.noteOverdue()
 	require.Len(t, *said, 3)
 	require.Empty(t, s.ledger.hopeless())
 	s.ledger.since = time.Now().Add(-2 * patience)
