@@ -41,15 +41,19 @@ func (m *mender) noteAnew(output string, saved mark) error {
 // checkAllBack follows the rewind, which may have found an output's rows in its cuts.
 func (m *mender) checkAllBack() error {
 	w := m.node
-	for _, output := range slices.Sorted(maps.Keys(w.trials.restored)) {
-		saved := w.trials.restored[output].mark
-		if saved.Bytes == 0 || saved.describes(output) {
-			continue
-		}
-		// A finished job leaves a directory of spares only for an output that the program itself has moved.
-		if !w.UsersTurn || !w.AfterFinish || slices.ContainsFunc(w.spares.dirs(output), exists) {
-			return m.errGone(output)
-		} else if err := m.noteAnew(output, saved); err != nil {
+	gone := where(slices.Sorted(maps.Keys(w.trials.restored)), func(output string) bool {
+		saved := w.trials.restored[output]
+		return saved.Bytes > 0 && !saved.describes(output)
+	})
+	// A finished job leaves a directory of spares only for an output that the program itself has moved.
+	lost := where(gone, func(output string) bool {
+		return !w.UsersTurn || !w.AfterFinish || slices.ContainsFunc(w.spares.dirs(output), exists)
+	})
+	if len(lost) > 0 {
+		return m.errGone(lost)
+	}
+	for _, output := range gone {
+		if err := m.noteAnew(output, w.trials.restored[output].mark); err != nil {
 			return err
 		}
 		delete(w.trials.restored, output)
@@ -74,11 +78,14 @@ func (m *mender) useUpWords() (err error) {
 	return err
 }
 
-func (m *mender) errGone(output string) error {
-	w, from := m.node, ""
+func (m *mender) errGone(outputs []string) error {
+	w, output, from, more := m.node, outputs[0], "", ""
+	if len(outputs) > 1 {
+		more = fmt.Sprintf(". The same goes for %d more, up to %s", len(outputs)-1, outputs[len(outputs)-1])
+	}
 	if w.saved != nil && w.saved.Host != w.Host && !slices.Contains(w.shared, filepath.Dir(output)) {
 		from = " from the storage of " + cmp.Or(w.saved.Host, "the node that wrote it")
 	}
 	return errcode.New(errcode.Mismatch, "%s is gone, and no spare has its saved rows; put back the file that had this name at the checkpoint%s, "+
-		"or to begin it anew, make the file %s and run the job again", output, from, output+anewSuffix)
+		"or to begin it anew, make the file %s and run the job again%s", output, from, output+anewSuffix, more)
 }
