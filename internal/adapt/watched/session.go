@@ -29,13 +29,18 @@ type Config struct {
 	// Saving, if set, is told when the program wrote the set that is about to be saved, which may be two intervals ago.
 	// An error keeps it from being saved.
 	Saving func(step int64, written time.Time) error
+	// ReadRule returns the store's rule for the checkpoints that it keeps, or "" if it has none yet.
+	ReadRule func(ctx context.Context) (string, error)
 	// Admit, if set, may refuse each save. It is told whether some of the files are on the nodes' own storage.
 	Admit func(onNodes bool) error
 	// Elsewhere, if set, fails if the program has written its files on other nodes than these. It is told the directories that these share.
 	Elsewhere func(ctx context.Context, shared []string) error
 	Turn      firststart.Turn
 	LostNodes bool // ranks of an earlier launch may live on where no watcher can end them
-	Unhidden  bool // the outputs keep their plain names even so, since the program may be failing at the links
+	// UsersTurn says that no launch has started the program since the user last could have changed its files.
+	UsersTurn   bool
+	AfterFinish bool // the store's last `kedge run` finished
+	Unhidden    bool // the outputs keep their plain names even so, since the program may be failing at the links
 }
 
 // Node is where a watcher runs, as Serve under that name. Nodes may share a Link.
@@ -74,6 +79,8 @@ type Session struct {
 	prunable        []string    // the labels of that checkpoint, and of the sets before it that may be left
 	held            *heldSet    // while one waits for its commit
 	packed          []string    // the outputs that have been read since the set that is staged
+	later           []string    // and the shared ones that have been made since
+	chooser         chooser
 	ledger          ledger
 	fixed           fixed
 	bare            map[located]bareLines
@@ -118,6 +125,9 @@ func NewSession(ctx context.Context, c Config) (*Session, error) {
 		case s.arrived <- arrival{numbers[node], r}:
 		case <-ctx.Done():
 		}
+	}
+	if s.chooser.s = s; c.ReadRule != nil {
+		go s.chooser.followRule(ctx)
 	}
 	known := func(node string) bool { _, ok := numbers[node]; return ok }
 	for link := range links {
@@ -243,7 +253,8 @@ func (s *Session) carer(node int, path string) int {
 func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	job := ownerOf(s.Store, s.Restart)
 	_, err = s.ask(ctx, func(i int) order {
-		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait, job, s.Turn, s.Nodes[i].Name, s.LostNodes}}
+		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait, job, s.Turn, s.Nodes[i].Name,
+			s.LostNodes, s.UsersTurn, s.AfterFinish}}
 	})
 	if err != nil {
 		return nil, err

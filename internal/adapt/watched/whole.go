@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"halyard.example/kedge/internal/adapt/formats"
 	"halyard.example/kedge/internal/base/errcode"
 )
 
@@ -57,11 +58,11 @@ func (sh shape) files() (count int) {
 	return count
 }
 
-func (sh shape) filled() (variables int) {
+func (sh shape) variables() (all formats.Variables) {
 	for _, f := range slices.Concat(slices.Collect(maps.Values(sh))...) {
-		variables += f.Filled
+		all.Defined, all.Filled = all.Defined+f.Defined, all.Filled+f.Filled
 	}
-	return variables
+	return all
 }
 
 func (sh shape) parts() []part {
@@ -91,31 +92,6 @@ func (s *Session) differences(own, like shape) (less, more string) {
 		}
 	}
 	return less, more
-}
-
-// unfilled says how a set has the values of fewer NetCDF variables than another.
-func unfilled(p Patterns, own, like shape) string {
-	if has, had := own.filled(), like.filled(); has < had && !p.hasCommand() {
-		return fmt.Sprintf("it has the values of %d variables, and an earlier set of %d", has, had)
-	}
-	return ""
-}
-
-// judgeValues tells a writer that died from a field that has come to be masked everywhere. That lasts, or the program exits with 0.
-func (s *Session) judgeValues(c set, own, like shape) objection {
-	why := unfilled(s.Patterns, own, like)
-	if why != "" && own.bytes() < like.bytes() {
-		return objection{why: why + "; if whole sets differ so, give a command as --check", kind: short}
-	} else if why == "" || c.proof == exited {
-		return objection{}
-	}
-	s.ledger.entries[c.key].shape = own
-	for key, e := range s.ledger.entries {
-		if key != c.key && e.shape != nil && e.shape.filled() == own.filled() {
-			return objection{}
-		}
-	}
-	return objection{why: why + ", so only another like it can show that it is whole", kind: harmless}
 }
 
 func (s *Session) title(p part) string {
@@ -160,7 +136,7 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 		like, whose = s.ledger.largestBefore(c.key), "an earlier set"
 	}
 	if less, _ := s.differences(own, like); less == "" {
-		if against := s.judgeValues(c, own, like); against.why != "" {
+		if against := (values{s}).judgeVariables(own, like); against.why != "" {
 			return against, nil
 		}
 	}
