@@ -94,7 +94,7 @@ func (s *site) join(ctx context.Context, allocation string, hosts []string, size
 		if err != nil {
 			return errors.Join(err, place.Close())
 		}
-		s.member = &membership{m, place}
+		m.Errand, s.member = s.isErrand(), &membership{m, place}
 	}
 	limited, cancel := context.WithTimeout(ctx, placeLimit)
 	defer cancel()

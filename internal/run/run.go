@@ -210,7 +210,7 @@ func (c *Config) complete() (err error) {
 	}
 	if err := checkTyped(c); err != nil {
 		return err
-	} else if c.isErrand() {
+	} else if c.isErrand() || c.verb == "import" {
 		c.keepToErrand()
 	}
 	switch {

@@ -90,7 +90,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	if stopped != nil {
 		return *stopped, nil
 	}
-	if r.isErrand() && r.LocalDir == "" {
+	if (r.isErrand() || r.verb == "import") && r.LocalDir == "" {
 		if err := r.keepAsTheJob(ctx); err != nil {
 			return Result{}, err
 		}

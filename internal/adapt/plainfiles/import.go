@@ -46,30 +46,41 @@ type input struct {
 	sources func(rank int) ([]source, error)
 }
 
-// Import commits files as one checkpoint, and waits until it is durable. Each
-// process takes an equal share of the ranks.
-func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
+// share is one process's part of an import, whose files have been looked at. Each takes an equal share of the ranks.
+type share struct {
+	Summary
+	process Process
+	options ImportOptions
+	shards  map[int][]source
+}
+
+func shareOf(p Process, o ImportOptions) (*share, error) {
 	in, err := o.input()
 	if err != nil {
-		return Summary{}, err
+		return nil, err
 	}
-	// Every file is looked at before a first rank fences anything.
 	shards := map[int][]source{}
 	for rank := range in.Ranks {
 		if rank*p.Count/in.Ranks != p.Index {
 			continue
 		}
 		if shards[rank], err = in.sources(rank); err != nil {
-			return Summary{}, err
+			return nil, err
 		}
 		if name := repeated(shards[rank]); name != "" {
-			return Summary{}, errcode.New(errcode.Invalid, "two inputs of rank %d are both named %q; name each with NAME=PATH", rank, name)
+			return nil, errcode.New(errcode.Invalid, "two inputs of rank %d are both named %q; name each with NAME=PATH", rank, name)
 		}
 		if len(shards[rank]) == 0 && o.Dir == "" {
-			return Summary{}, errcode.New(errcode.Invalid, "rank %d has no files to import; check that its directory is whole", rank)
+			return nil, errcode.New(errcode.Invalid, "rank %d has no files to import; check that its directory is whole", rank)
 		}
 		in.Bytes += total(shards[rank])
 	}
+	return &share{in.Summary, p, o, shards}, nil
+}
+
+// commit makes one checkpoint of the files, and waits until it is durable.
+func (in *share) commit(ctx context.Context) (Summary, error) {
+	p, o, shards := in.process, in.options, in.shards
 	if len(shards) == 0 {
 		return in.Summary, nil
 	}

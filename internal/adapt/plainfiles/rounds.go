@@ -48,7 +48,7 @@ func ExportAll(ctx context.Context, location string, c *reader.Checkpoint, dir s
 	return summary, earlier, err
 }
 
-// Earlier returns, for each two names that differ in k, the last durable checkpoint in which they have one version.
+// Earlier returns, for each two names that differ in k, the last durable checkpoint in which they have one version. It fails if that is lost, or may be.
 func Earlier(ctx context.Context, st store.Store, log *pb.Ledger, k *pb.CheckpointInfo) (ids []uint64, err error) {
 	var apart [][2]string
 	now := versionsOf(k.Label, k.Step)
@@ -59,13 +59,17 @@ func Earlier(ctx context.Context, st store.Store, log *pb.Ledger, k *pb.Checkpoi
 			}
 		}
 	}
+	var unread uint64 // a lost one that may be such
 	for _, d := range slices.Backward(log.Durable) {
-		if d.Id >= k.Id || d.Lost || d.PassedOver && !k.PassedOver && !log.Rejoined()(d.Id) || len(apart) == 0 {
+		if d.Id >= k.Id || d.PassedOver && !k.PassedOver && !log.Rejoined()(d.Id) || len(apart) == 0 {
 			continue
 		}
 		record, err := ledger.FindListed(ctx, st, log, d)
 		if err != nil {
 			return nil, err
+		} else if record == nil {
+			unread = d.Id
+			continue
 		}
 		then, pairs := versionsOf(record.GetLabel(), record.GetStep()), len(apart)
 		apart = slices.DeleteFunc(apart, func(names [2]string) bool {
@@ -73,11 +77,23 @@ func Earlier(ctx context.Context, st store.Store, log *pb.Ledger, k *pb.Checkpoi
 			b, hasB := then[names[1]]
 			return hasA && hasB && a == b
 		})
-		if len(apart) < pairs {
+		if len(apart) < pairs && d.Lost {
+			return nil, errLostEnd(k, d.Id)
+		} else if len(apart) < pairs {
 			ids = append(ids, d.Id)
+		} else if !slices.ContainsFunc(apart, func(names [2]string) bool { return then[names[1]] <= now[names[0]] }) {
+			unread = 0 // the names were apart for good before it
 		}
 	}
+	if len(apart) > 0 && unread != 0 {
+		return nil, errLostEnd(k, unread)
+	}
 	return ids, nil
+}
+
+func errLostEnd(k *pb.CheckpointInfo, end uint64) error {
+	return errcode.New(errcode.Lost, "a restart from checkpoint %d may need checkpoint %d, the end of the round before it, which is lost; "+
+		"put its files back and run `kedge verify`, or choose a checkpoint in which all names have one version", k.Id, end)
 }
 
 // exportEarlier adds those to the export of c, in dir.
@@ -111,7 +127,7 @@ func exportByID(ctx context.Context, location string, id uint64, dir string) (Su
 	return Export(ctx, c, nil, dir)
 }
 
-// ImportAll is Import, after that of the earlier checkpoints in an export.
+// ImportAll commits files as one checkpoint, after the earlier ones of an export.
 func ImportAll(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
 	entries, _ := os.ReadDir(o.Dir) // Import says what is wrong with it
 	if oneByOne := p.Count > 1 && o.Force; o.Dir != "" && !o.Edited && !oneByOne {
@@ -125,6 +141,8 @@ func ImportAll(ctx context.Context, p Process, o ImportOptions) (Summary, error)
 			}
 		}
 	}
+	// Every file is looked at before a first rank fences anything.
+	var all []*share
 	for _, e := range entries {
 		if !strings.HasPrefix(e.Name(), earlierPrefix) {
 			continue
@@ -133,10 +151,21 @@ func ImportAll(ctx context.Context, p Process, o ImportOptions) (Summary, error)
 		earlier.Dir, earlier.Step, itsRun.run = filepath.Join(o.Dir, e.Name()), nil, p.run+"+"+e.Name()[len(earlierPrefix):]
 		if p.Count > 1 {
 			return Summary{}, errcode.New(errcode.Invalid, "the export has several checkpoints, which only one process can import at once; move %s out of it, import that, and then the rest with --force", earlier.Dir)
-		} else if _, err := Import(ctx, itsRun, earlier); err != nil {
+		}
+		s, err := shareOf(itsRun, earlier)
+		if err != nil {
 			return Summary{}, err
 		}
-		o.Force = true
+		all, o.Force = append(all, s), true
 	}
-	return Import(ctx, p, o)
+	last, err := shareOf(p, o)
+	for _, s := range all {
+		if err == nil {
+			_, err = s.commit(ctx)
+		}
+	}
+	if err != nil {
+		return Summary{}, err
+	}
+	return last.commit(ctx)
 }

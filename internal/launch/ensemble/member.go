@@ -19,10 +19,11 @@ import (
 
 // Member is one `kedge run` of an ensemble. Only one goroutine may use it at a time. Each call that fails can be repeated.
 type Member struct {
-	log   log
-	store string
-	self  runner
-	hosts []string // that it has joined with
+	Errand bool // it is no run of the job, and leaves the word on that as it is
+	log    log
+	store  string
+	self   runner
+	hosts  []string // that it has joined with
 }
 
 // Survey asks every node for its domain, and leaves out those that do not answer.
@@ -157,7 +158,7 @@ func (m *Member) Claim(ctx context.Context, need Need) ([]string, error) {
 	if strange := Without(held, m.hosts); len(strange) > 0 {
 		return nil, errcode.New(errcode.Denied, "the ensemble's log gives this member %q, which are not among its hosts; give --ensemble a new directory", strange)
 	}
-	if err == nil && len(held) >= need.Total {
+	if err == nil && len(held) >= need.Total && !m.Errand {
 		err = write(ctx, m.log.place, cardKey(m.store), card{Store: m.store, Nodes: Without(held, need.Unfit)})
 	}
 	return held, err
