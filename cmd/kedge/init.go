@@ -30,6 +30,9 @@ the agents is kept outside it, in $KEDGE_KEY_FILE or else ~/.kedge/key.pem.`,
   kedge run --store /scratch/job1 -- srun ./model`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := store.CheckNotRemote(args[0]); err != nil {
+				return err
+			}
 			st, err := store.Open(args[0])
 			if err != nil {
 				return err

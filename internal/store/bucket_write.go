@@ -135,8 +135,16 @@ func (b *bucket) Pour(ctx context.Context, key string, limit int64, fill func(Si
 // heldParts bounds what a Put takes of the heap.
 const heldParts = 4
 
+type sizeLimit struct{}
+
+// WithSize returns a context for the Put of a file of at most limit bytes. A bucket takes a large file only in large parts.
+func WithSize(ctx context.Context, limit int64) context.Context {
+	return context.WithValue(ctx, sizeLimit{}, limit)
+}
+
 func (b *bucket) Put(ctx context.Context, key string, body io.Reader) error {
-	return b.write(ctx, key, 0, func(sink *partSink) error {
+	limit, _ := ctx.Value(sizeLimit{}).(int64)
+	return b.write(ctx, key, limit, func(sink *partSink) error {
 		for size := int64(0); ; {
 			if err := sink.await(func(p Progress) bool { return size < p.Freed+heldParts*sink.partBytes }); err != nil {
 				return err

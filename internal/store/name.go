@@ -57,6 +57,16 @@ type Name struct {
 // IsPath reports whether text names a store by its directory.
 func IsPath(text string) bool { return text != "" && !strings.Contains(text, "://") }
 
+// CheckNotRemote refuses the name for a new store if another tool or a shell would read it as some other place than a directory below this one.
+func CheckNotRemote(text string) error {
+	first, _, _ := strings.Cut(text, "/")
+	if !IsPath(text) || !strings.Contains(first, ":") && !strings.HasPrefix(first, "~") && !strings.HasPrefix(first, "$") {
+		return nil
+	}
+	return errcode.New(errcode.Invalid, "%s would be a directory below the current one, since Kedge reaches no host or remote, and expands no ~ or variable: "+
+		"give the whole path of a directory that is mounted here, or s3://BUCKET/PREFIX, or begin with ./ if you mean that name", text)
+}
+
 // Parse reads a store's name. Its errors do not repeat a URL, in which a user may have put a password.
 func Parse(text string) (Name, error) {
 	if text == "" {

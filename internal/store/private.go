@@ -54,6 +54,11 @@ func (d *directory) checkOwn(key string, aliases ...int) error {
 			_ = os.Mkdir(d.path(name), 0o700) // before another user does; it exists, or nobody can write here
 		}
 	}
+	return d.checkNames(aliases...)
+}
+
+// checkNames refuses whatever a stranger has under one of Kedge's names at the top.
+func (d *directory) checkNames(aliases ...int) error {
 	entries, err := os.ReadDir(d.root)
 	for _, entry := range entries {
 		if err == nil && IsOwn(entry.Name()) {

@@ -41,6 +41,10 @@ type Owners interface {
 	Touch(ctx context.Context, key string) error
 	// CheckWriter fails if key belongs to another user, who could not read what this one writes.
 	CheckWriter(ctx context.Context, key string) error
+	// CheckOwn is CheckPrivate for a store that may have no secret. It also fails if this user's files would lock its owner out.
+	CheckOwn(ctx context.Context) error
+	// CheckOneOwner is for a store that is only read. It fails if part of that belongs to another user than the rest.
+	CheckOneOwner(ctx context.Context) error
 }
 
 // Volume is the file system under a store.
@@ -59,6 +63,22 @@ type Uploads interface {
 func CheckWriter(ctx context.Context, s Store, key string) error {
 	if owners := s.Properties().Owners; owners != nil {
 		return owners.CheckWriter(ctx, key)
+	}
+	return nil
+}
+
+// CheckOwn fails unless the store is this user's to write to, and no other user could change what is written.
+func CheckOwn(ctx context.Context, s Store) error {
+	if owners := s.Properties().Owners; owners != nil {
+		return owners.CheckOwn(ctx)
+	}
+	return nil
+}
+
+// CheckOneOwner fails if another user than its owner may have put a part of the store there.
+func CheckOneOwner(ctx context.Context, s Store) error {
+	if owners := s.Properties().Owners; owners != nil {
+		return owners.CheckOneOwner(ctx)
 	}
 	return nil
 }

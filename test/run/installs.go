@@ -13,7 +13,7 @@ import (
 )
 
 // releases has the commit of each release. The version "" is the working tree.
-var releases = map[string]string{"0.1": "3e4d1b8", "0.2": "c42f972", "0.3": "20ecaeb", "0.4": "21fee9b0", "0.5": "f484f2c2", "0.6": "6333c4d2"}
+var releases = map[string]string{"0.1": "3e4d1b8", "0.2": "c42f972", "0.3": "20ecaeb", "0.4": "21fee9b0", "0.5": "f484f2c2", "0.6": "6333c4d2", "0.7": "8ffe7618"}
 
 // installs is a directory with the working tree's install, and the rank program for each install.
 // Scripts act as other users, who must be able to run these wherever the repository is.

@@ -119,11 +119,11 @@ func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error)
 		return nil, errcode.New(errcode.Invalid, "there is no checkpoint %d%s; `kedge list` shows those that are kept", command.Id, reach.Where)
 	}
 	var lost, left *pb.Checkpoint
-	abandoned := c.Abandoned()
+	abandoned, replaced := c.Abandoned(), c.replaced()
 	for _, k := range slices.Backward(c.Checkpoints) {
 		switch {
 		case Unread(k) || !reach.Visible(k) || k.Record.Step != *command.Step:
-		case abandoned(k):
+		case abandoned(k) || replaced[k.Record.Id]:
 			if left == nil || left.Lost() {
 				left = k
 			}

@@ -124,7 +124,7 @@ func (c Catalog) leftToPin(k *pb.Checkpoint) bool {
 
 // descends reports whether a job with these gaps descends from checkpoint id.
 func descends(gaps []*pb.Gap, id uint64) bool {
-	return !InGap(gaps, id) || (&pb.Ledger{Gaps: gaps}).Rejoined()(id)
+	return (&pb.Ledger{Gaps: gaps}).Descent(nil).Descends(id, 0)
 }
 
 // Abandoned returns a test for the checkpoints that were passed over, and from which the job does not descend.

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/creds"
 	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -22,49 +25,95 @@ import (
 // directory, then that gets its bundles and its manifest, and then the log lists it. So any agent can take the store over.
 type Archive struct {
 	Store store.Store
-	// Source is the newest entry of the other store's log.
-	Source *pb.Ledger
 	// Chosen are checkpoints that count as the job's own, even if the source has passed them over.
 	Chosen []uint64
+
+	source   store.Store
+	origin   setup.Origin // of the source, by where it really is, so a copy has another
+	logged   setup.Origin // by where its agents last ran
+	outlines map[uint64]*pb.Record
 }
 
-// origin differs for a copy of the source, once a job has run on that.
-func (a Archive) origin() []byte {
-	return []byte(setup.Origin{Location: a.Source.Location, Identity: a.Source.Identity}.Name())
-}
-
-// Lags reports whether the source has left a checkpoint of the archive's newest entry since that was written, or has returned to one.
-func (a Archive) Lags(entry *pb.Ledger) bool {
-	following := proto.CloneOf(entry)
-	a.follow(following)
-	return !proto.Equal(following, entry)
-}
-
-// follow has the archive pass over what the source has, so that neither a restore nor a step leads to work that the job has left.
-func (a Archive) follow(entry *pb.Ledger) {
-	rejoined := a.Source.Rejoined()
-	entry.Floor = 0
-	for _, d := range entry.Durable {
-		if i, isListed := slices.BinarySearchFunc(a.Source.Durable, d, byID); isListed {
-			d.PassedOver = a.Source.Durable[i].PassedOver
-		}
-		isLeft := d.PassedOver || catalog.InGap(a.Source.Gaps, d.Id) || d.Id <= a.Source.ResetAt
-		if d.PassedOver = isLeft && !rejoined(d.Id) && !slices.Contains(a.Chosen, d.Id); !d.PassedOver {
-			entry.Floor = d.Id
-		}
+// NewArchive returns the writer for one command. log is the newest entry of source.
+func NewArchive(ctx context.Context, st, source store.Store, log *pb.Ledger) (*Archive, error) {
+	location, err := source.Location(ctx)
+	if err != nil {
+		return nil, err
 	}
+	identity, err := creds.KnownIdentity(ctx, source, log)
+	return &Archive{
+		Store: st, source: source, outlines: map[uint64]*pb.Record{},
+		origin: setup.Origin{Location: location, Identity: identity}, logged: setup.Origin{Location: log.Location, Identity: identity},
+	}, err
+}
+
+// Origin is what an archive's log calls its source.
+func (a *Archive) Origin() []byte { return []byte(a.origin.Name()) }
+
+// Lags reports whether the archive's newest entry lacks something of the source's history that bears on its checkpoints.
+func (a *Archive) Lags(ctx context.Context, entry *pb.Ledger) (bool, error) {
+	source, err := a.readSource(ctx)
+	if err != nil {
+		return false, err
+	}
+	following := proto.CloneOf(entry)
+	if err := a.follow(ctx, following, source); err != nil {
+		return false, err
+	}
+	note, err := ledger.FindArchiveNote(ctx, a.Store)
+	if note == nil || err != nil {
+		return true, err
+	}
+	// Every start of the job adds a gap, which is worth no entry of its own.
+	noted := note.Descent(nil)
+	unnoted := slices.ContainsFunc(entry.Durable, func(d *pb.DurableEntry) bool { return d.PassedOver && noted.Descends(d.Id, 0) })
+	following.Gaps = entry.Gaps
+	return unnoted || !proto.Equal(following, entry) || !bytes.Equal(entry.ArchiveOf, a.Origin()), nil
+}
+
+// readSource fails if another store has taken the source's place.
+func (a *Archive) readSource(ctx context.Context) (ledger.Past, error) {
+	source, err := ledger.ReadPast(ctx, a.source)
+	if err != nil {
+		return source, err
+	}
+	identity, err := creds.KnownIdentity(ctx, a.source, source.Log)
+	if err == nil && (source.Log.Number == 0 || !bytes.Equal(identity, a.origin.Identity)) {
+		err = errcode.New(errcode.Unreachable, "the store %s has gone or was replaced while it was read", a.origin.Location)
+	}
+	return source, err
+}
+
+// CopyLegs gives the archive the source's records of finished legs. Its gaps say which of them count.
+func (a *Archive) CopyLegs(ctx context.Context) error {
+	ids, err := ledger.LegIDs(ctx, a.source)
+	if err != nil {
+		return err
+	}
+	return store.Each(a.source, len(ids), func(i int) error {
+		if _, err := ledger.ReadLeg(ctx, a.Store, ids[i]); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ledger.ErrDamaged) {
+			return err
+		}
+		leg, err := ledger.ReadLeg(ctx, a.source, ids[i])
+		if err != nil {
+			return fmt.Errorf("the record of a leg, %s, is not archived: %w", ledger.LegKey(ids[i]), err)
+		}
+		leg.CopiedFrom = cmp.Or(leg.CopiedFrom, a.origin.Location)
+		return ledger.WriteLeg(ctx, a.Store, leg)
+	})
 }
 
 // Archived returns a record without what it says of its store's other checkpoints and calls, which an archive does not have.
 func Archived(record *pb.Record) *pb.Record {
 	alone := proto.CloneOf(record)
 	alone.Gaps, alone.PinnedCalls, alone.MissedPins, alone.BlowUps, alone.Holds, alone.Foreign = nil, nil, nil, nil, nil, false
+	alone.KeepRule = ""
 	return alone
 }
 
 // Announce returns each record's directory. From then on the store is of a job that has saved, so none starts over on it.
-func (a Archive) Announce(ctx context.Context, records []*pb.Record) (dirs []string, err error) {
-	return dirs, a.claim(ctx, func(entry *pb.Ledger) error {
+func (a *Archive) Announce(ctx context.Context, records []*pb.Record) (dirs []string, err error) {
+	err = a.claim(ctx, func(entry *pb.Ledger, source ledger.Past) error {
 		dirs = nil
 		for i, record := range records {
 			if entry.Job != "" && entry.Job != record.Job {
@@ -78,9 +127,9 @@ func (a Archive) Announce(ctx context.Context, records []*pb.Record) (dirs []str
 			}
 			dirs, entry.Job, entry.Size = append(dirs, dir), record.Job, cmp.Or(entry.Size, record.Size)
 		}
-		a.follow(entry)
-		return nil
+		return a.follow(ctx, entry, source)
 	})
+	return dirs, err
 }
 
 func dirOf(entry *pb.Ledger, id uint64) string {
@@ -93,8 +142,8 @@ func dirOf(entry *pb.Ledger, id uint64) string {
 }
 
 // List calls a checkpoint durable, and pins it. Its directory is whole.
-func (a Archive) List(ctx context.Context, record *pb.Record, d *pb.DurableEntry, note string) error {
-	return a.claim(ctx, func(entry *pb.Ledger) error {
+func (a *Archive) List(ctx context.Context, record *pb.Record, d *pb.DurableEntry, note string) error {
+	return a.claim(ctx, func(entry *pb.Ledger, source ledger.Past) error {
 		if dirOf(entry, d.Id) != d.Dir {
 			return errcode.New(errcode.Unsafe, "another command has given checkpoint %d up meanwhile; run this one again", d.Id)
 		}
@@ -102,7 +151,9 @@ func (a Archive) List(ctx context.Context, record *pb.Record, d *pb.DurableEntry
 		entry.Durable = slices.DeleteFunc(entry.Durable, func(old *pb.DurableEntry) bool { return old.Id == d.Id })
 		i, _ := slices.BinarySearchFunc(entry.Durable, d, byID)
 		entry.Durable = slices.Insert(entry.Durable, i, d)
-		if a.follow(entry); d.Id == entry.Floor {
+		if err := a.follow(ctx, entry, source); err != nil {
+			return err
+		} else if d.Id == entry.Floor {
 			entry.Size = record.Size
 		}
 		entry.Unpinned = slices.DeleteFunc(entry.Unpinned, func(id uint64) bool { return id == d.Id })
@@ -113,17 +164,24 @@ func (a Archive) List(ctx context.Context, record *pb.Record, d *pb.DurableEntry
 }
 
 // Admit fails unless the store whose newest entry this is may be filled from the source.
-func (a Archive) Admit(entry *pb.Ledger) error {
-	switch {
-	case entry.Location != "" || entry.ResetAt != 0:
+func (a *Archive) Admit(ctx context.Context, entry *pb.Ledger) error {
+	if entry.Location != "" || entry.ResetAt != 0 {
 		return errcode.New(errcode.Invalid, "a job has run on that store, or it was reset, so it takes no more checkpoints from another; name a new directory")
-	case ledger.HasSaved(entry) && !bytes.Equal(entry.ArchiveOf, a.origin()):
-		return errcode.New(errcode.Invalid, "that store is the archive of another store, or of this one before it was moved or copied; give each job's a directory of its own")
+	} else if !ledger.HasSaved(entry) || bytes.Equal(entry.ArchiveOf, a.Origin()) {
+		return nil
 	}
-	return nil
+	// Release 0.7.0 went by the place in the source's log. That is empty before a job's first start, and may be another mount point.
+	unstarted := setup.Origin{Identity: a.origin.Identity}
+	if of := string(entry.ArchiveOf); of == unstarted.Name() || of == a.logged.Name() {
+		isCopy := a.logged.IsSeen(ctx) && !store.SameName(a.logged.Location, a.origin.Location)
+		if note, err := ledger.FindArchiveNote(ctx, a.Store); err != nil || (note == nil || bytes.Equal(note.ArchiveOf, a.Origin())) && !isCopy {
+			return err
+		}
+	}
+	return errcode.New(errcode.Invalid, "that store is the archive of another store, or of this one before it was moved or copied, or by another mount point; give each job's a directory of its own")
 }
 
-func (a Archive) claim(ctx context.Context, amend func(*pb.Ledger) error) error {
+func (a *Archive) claim(ctx context.Context, amend func(entry *pb.Ledger, source ledger.Past) error) error {
 	for {
 		if err := a.claimOnce(ctx, amend); !errors.Is(err, ledger.ErrFenced) {
 			return err
@@ -131,15 +189,20 @@ func (a Archive) claim(ctx context.Context, amend func(*pb.Ledger) error) error 
 	}
 }
 
-func (a Archive) claimOnce(ctx context.Context, amend func(*pb.Ledger) error) error {
+func (a *Archive) claimOnce(ctx context.Context, amend func(entry *pb.Ledger, source ledger.Past) error) error {
 	entry, err := ledger.Read(ctx, a.Store)
 	if err != nil {
 		return err
-	} else if err := a.Admit(entry); err != nil {
+	} else if err := a.Admit(ctx, entry); err != nil {
+		return err
+	}
+	// The source is read after the entry that this one follows, so no view of it ever replaces a newer one.
+	source, err := a.readSource(ctx)
+	if err != nil {
 		return err
 	}
 	// An ID is below the next epoch's range, so the archive's own lie above all that the source has given.
-	claim, err := nextClaim(ctx, a.Store, entry, numbering{now: time.Now(), aboveID: ledger.LastID(a.Source.Epoch)}, newRand())
+	claim, err := nextClaim(ctx, a.Store, entry, numbering{now: time.Now(), aboveID: ledger.LastID(source.Log.Epoch)}, newRand())
 	if err != nil {
 		return err
 	}
@@ -148,8 +211,10 @@ func (a Archive) claimOnce(ctx context.Context, amend func(*pb.Ledger) error) er
 			return err
 		}
 	}
-	claim.ArchiveOf, claim.Keep, claim.KeepDurable = a.origin(), 1, 1
-	if err := amend(claim); err != nil {
+	claim.ArchiveOf, claim.Keep, claim.KeepDurable = a.Origin(), 1, 1
+	if err := amend(claim, source); err != nil {
+		return err
+	} else if err := ledger.WriteArchiveNote(ctx, a.Store, claim); err != nil {
 		return err
 	}
 	defer outlast(ctx, claim.Epoch)

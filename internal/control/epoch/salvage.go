@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -82,6 +84,11 @@ func (s *salvage) rebuild(ctx context.Context) error {
 		}
 	}
 	s.astray, s.named = s.astray || s.refused || floorMissing || entry.Number == 0, ledger.Dirs(entry)
+	if (s.astray || s.damaged) && len(found) > 0 {
+		if err := s.takeArchiveNote(ctx); err != nil {
+			return err
+		}
+	}
 	tombstones := entry.Tombstones
 	doomed := func(d *pb.DurableEntry) bool { return slices.Contains(tombstones, d.Dir) }
 	if !s.astray && slices.ContainsFunc(found, doomed) && s.isLed() {
@@ -132,8 +139,9 @@ func (s *salvage) rebuild(ctx context.Context) error {
 			}
 		}
 	}
+	line := entry.Descent(nil)
 	for _, d := range entry.Durable {
-		d.PassedOver = d.PassedOver || catalog.InGap(entry.Gaps, d.Id)
+		d.PassedOver = d.PassedOver || !line.Descends(d.Id, 0)
 	}
 	for _, d := range slices.Backward(entry.Durable) {
 		if !d.Lost && !d.PassedOver {
@@ -144,6 +152,26 @@ func (s *salvage) rebuild(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// takeArchiveNote gives a store that `kedge archive` has filled its source's gaps back. It is an archive again, unless a job has saved on it.
+func (s *salvage) takeArchiveNote(ctx context.Context) error {
+	note, err := ledger.FindArchiveNote(ctx, s.st)
+	if note == nil || err != nil || s.entry.Number != 0 && !bytes.Equal(note.Identity, s.entry.Identity) {
+		return err
+	}
+	catalog.AddNotices(s.entry, &pb.Notices{Gaps: note.Gaps})
+	if s.entry.Number == 0 && s.lastID < ledger.BaseID(note.Epoch) {
+		s.entry.Identity, s.entry.ArchiveOf, s.entry.Keep, s.entry.KeepDurable = note.Identity, note.ArchiveOf, 1, 1
+	}
+	return nil
+}
+
+// takeRule has the log keep whatever the store's rule kept at a commit that the log may not have seen.
+func (s *salvage) takeRule(record *pb.Record) {
+	if unseen := s.entry.Number == 0 || record.LogEntry > s.entry.Number; unseen && record.KeepRule != "" {
+		s.entry.KeepRule = retention.Stored(s.entry.KeepRule).Union(retention.Stored(record.KeepRule)).String()
+	}
 }
 
 func (s *salvage) isLed() bool { return s.led != nil && s.led() }
@@ -272,12 +300,13 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	for _, b := range record.Bundles {
 		d.StoredBytes += b.Bytes // at most
 	}
-	d.PassedOver = record.Foreign || catalog.InGap(entry.Gaps, d.Id) || reset
+	d.PassedOver = record.Foreign || !entry.Descent(nil).Descends(d.Id, record.Step) || reset
 	i, _ := slices.BinarySearchFunc(entry.Durable, d, byID)
 	entry.Durable = slices.Insert(entry.Durable, i, d)
 	if !record.Foreign {
 		catalog.AddNotices(entry, record.Notices())
 		catalog.TakeEpochIn(entry, record)
+		s.takeRule(record)
 	}
 	entry.Tombstones = slices.DeleteFunc(entry.Tombstones, func(dir string) bool { return dir == d.Dir })
 	entry.Unfinished = slices.DeleteFunc(entry.Unfinished, func(u *pb.Unfinished) bool { return u.Id == d.Id })

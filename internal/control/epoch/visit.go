@@ -213,5 +213,10 @@ func flush(ctx context.Context, st store.Store, cat catalog.Catalog, entries ...
 
 // dispensable reports whether the last agents would have deleted checkpoint id.
 func dispensable(cat catalog.Catalog, id uint64, whole catalog.Whole) bool {
+	// No job goes on in an archive, so nothing waits for that there.
+	if k := cat.Find(id); ledger.IsArchive(cat.Next) && k.GetPassedOver() && !cat.Pinned(id) {
+		own := cat.Find(cat.Next.Floor)
+		return own == nil || whole(own)
+	}
 	return cat.Next.Keep != 0 && slices.Contains(cat.Policy().InStore(whole).Collect, id)
 }

@@ -53,9 +53,7 @@ func CheckOrphansBy(ctx context.Context, st store.Store, log *pb.Ledger, origin 
 		switch theirs := OriginOf(home); {
 		case !saved:
 			if homes[home] && theirs.Location == origin.Location {
-				return errcode.New(errcode.Invalid, "this node has copies for an earlier store at %s, which may be the only ones of that job's last checkpoint. "+
-					"To go on with that job, mount its store or put it back; if it is gone, move the new store away and run `kedge recover --from` on %s. "+
-					"If that job is over, delete that directory on each node", origin.Location, home)
+				return origin.hasEarlier(home)
 			}
 		case bytes.Equal(theirs.Identity, origin.Identity):
 			if slices.ContainsFunc(RecordsIn(home), func(r *pb.Record) bool { return theirs.awaits(log, listed, r) }) && theirs.isGone(ctx, st, log, origin.Location) {
@@ -66,9 +64,39 @@ func CheckOrphansBy(ctx context.Context, st store.Store, log *pb.Ledger, origin 
 		case homes[home] && creds.IsMakeshift(origin.Identity) && (theirs.Location == origin.Location || theirs.Location == ""): // release 0.3.0 noted none
 			return errcode.New(errcode.Invalid, "the store %s has lost its identity, and %s may have later work of its job. If that is this job's, "+
 				rename, origin.Location, home, origin.Name())
+		case homes[home] && theirs.Location == origin.Location && len(log.ArchiveOf) > 0:
+			if remade, err := mayBeRemade(ctx, st, log, RecordsIn(home)); err != nil {
+				return err
+			} else if remade {
+				return origin.hasEarlier(home)
+			}
 		}
 	}
 	return nil
+}
+
+// mayBeRemade reports whether a store that `kedge archive` has filled may stand for the one whose records these are.
+// Once its own job has saved, that takes an epoch in common, so that the leftovers of some trial do not stop it weeks later.
+func mayBeRemade(ctx context.Context, st store.Store, log *pb.Ledger, records []*pb.Record) (bool, error) {
+	shared := func(e *pb.Epoch) bool {
+		return e.Nonce != 0 && slices.ContainsFunc(log.Epochs, func(own *pb.Epoch) bool { return own.Nonce == e.Nonce })
+	}
+	if ledger.IsArchive(log) || slices.ContainsFunc(records, func(r *pb.Record) bool { return slices.ContainsFunc(r.Ancestry, shared) }) {
+		return true, nil
+	}
+	note, err := ledger.FindArchiveNote(ctx, st)
+	return note != nil && log.Floor < ledger.BaseID(note.Epoch), err
+}
+
+func (o Origin) hasEarlier(home string) error {
+	return errcode.New(errcode.Invalid, "this node has copies for an earlier store at %s, which may be the only ones of that job's last checkpoint. "+
+		"To go on with that job, mount its store or put it back; if it is gone, move the new store away and run `kedge recover --from` on %s. "+
+		"If that job is over, or you give that work up, delete that directory on each node", o.Location, home)
+}
+
+// IsSeen reports whether this machine finds a store with o's identity in the directory that o names.
+func (o Origin) IsSeen(ctx context.Context) bool {
+	return store.IsPath(o.Location) && o.logAt(ctx, store.Open, o.Location) != nil
 }
 
 // awaits reports whether a record is of log's job, and the store may be owed it: as later work, as a pin, or by its rule.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -17,18 +16,34 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// ownName matches every name that Kedge gives to something at the top of a store. A purge of files leaves the directories.
-var ownName = regexp.MustCompile(`^((certificate|credentials|identity)\.pem|checkpoints|checkpoints-apart|\.kedge-input|job|lease|legs|log|notice|notice-aside|outputs-[0-9a-f]{16}|reserve|\.kedge-stopped|unheard-pins)/?$`)
-
 // ErrUsed is in the error of an Init that has found a store, or what is left of one.
 var ErrUsed = errors.New("nothing was changed")
+
+// ErrUnfilled is in the error of a Check that has found an archive with nothing in it yet.
+var ErrUnfilled = errors.New("`kedge archive` has made this store, and has yet to copy a checkpoint into it")
 
 // Init makes a new store, once its place has shown that it can hold one.
 func Init(ctx context.Context, st store.Store) error {
 	p, err := survey(ctx, st)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	return p.begin(ctx, st, func(identity []byte) error { return ledger.Begin(ctx, st, identity) })
+}
+
+// InitArchive is Init for a store that is to be filled from source. No job starts on that one until it is.
+func InitArchive(ctx context.Context, st store.Store, source []byte) error {
+	p, err := survey(ctx, st)
+	if err != nil {
+		return err
+	} else if slices.Equal(p.traces, []string{"log/"}) { // this was cut short, since a purge leaves more
+		p.traces = nil
+	}
+	return p.begin(ctx, st, func(identity []byte) error { return ledger.BeginArchive(ctx, st, identity, source) })
+}
+
+func (p place) begin(ctx context.Context, st store.Store, writeFirstEntry func(identity []byte) error) error {
+	switch {
 	case p.hasLog:
 		return p.taken()
 	case len(p.traces) > 0:
@@ -47,7 +62,7 @@ func Init(ctx context.Context, st store.Store) error {
 	if err != nil {
 		return err
 	}
-	if err = ledger.Begin(ctx, st, identity); errors.Is(err, fs.ErrExist) {
+	if err = writeFirstEntry(identity); errors.Is(err, fs.ErrExist) {
 		return p.taken()
 	}
 	return err
@@ -81,7 +96,13 @@ func Check(ctx context.Context, st store.Store) error {
 }
 
 // checkIfNew fails if the log calls the store new beside the directories of drains. A store was then copied over a new one, and purged.
+// It also fails if the store was made to be an archive.
 func (p place) checkIfNew(ctx context.Context, st store.Store) error {
+	if first, err := ledger.FirstEntry(ctx, st); err != nil {
+		return err
+	} else if len(first.ArchiveOf) > 0 {
+		return errcode.New(errcode.Invalid, "%s: %w; let that command finish, or run it again", p.location, ErrUnfilled)
+	}
 	drains, err := ledger.Drains(ctx, st)
 	if err != nil || len(drains) == 0 {
 		return err
@@ -111,7 +132,7 @@ func survey(ctx context.Context, st store.Store) (p place, err error) {
 		return p, err
 	}
 	names, err := st.List(ctx, "")
-	p.traces = slices.DeleteFunc(names, func(name string) bool { return !ownName.MatchString(name) })
+	p.traces = slices.DeleteFunc(names, func(name string) bool { return !store.IsOwn(name) })
 	return p, err
 }
 

@@ -30,6 +30,7 @@ type Leg struct {
 	End           string                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	Id            uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	Step          int64                  `protobuf:"varint,4,opt,name=step,proto3" json:"step,omitempty"`
+	CopiedFrom    string                 `protobuf:"bytes,5,opt,name=copied_from,json=copiedFrom,proto3" json:"copied_from,omitempty"` // the location of the store in which it was finished, if `kedge archive` has brought it here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,16 +93,110 @@ func (x *Leg) GetStep() int64 {
 	return 0
 }
 
+func (x *Leg) GetCopiedFrom() string {
+	if x != nil {
+		return x.CopiedFrom
+	}
+	return ""
+}
+
+// OpenLeg is the leg that was last launched after a finished one, or as a job's first.
+type OpenLeg struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         string                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           string                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	BeganAt       *int64                 `protobuf:"varint,3,opt,name=began_at,json=beganAt,proto3,oneof" json:"began_at,omitempty"` // the job's step before this leg saved anything; absent if it had no checkpoint
+	EndedId       uint64                 `protobuf:"varint,4,opt,name=ended_id,json=endedId,proto3" json:"ended_id,omitempty"`       // the checkpoint with which this leg's model came to its end, if it has
+	EndedStep     int64                  `protobuf:"varint,5,opt,name=ended_step,json=endedStep,proto3" json:"ended_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenLeg) Reset() {
+	*x = OpenLeg{}
+	mi := &file_leg_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenLeg) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenLeg) ProtoMessage() {}
+
+func (x *OpenLeg) ProtoReflect() protoreflect.Message {
+	mi := &file_leg_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenLeg.ProtoReflect.Descriptor instead.
+func (*OpenLeg) Descriptor() ([]byte, []int) {
+	return file_leg_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OpenLeg) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *OpenLeg) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
+func (x *OpenLeg) GetBeganAt() int64 {
+	if x != nil && x.BeganAt != nil {
+		return *x.BeganAt
+	}
+	return 0
+}
+
+func (x *OpenLeg) GetEndedId() uint64 {
+	if x != nil {
+		return x.EndedId
+	}
+	return 0
+}
+
+func (x *OpenLeg) GetEndedStep() int64 {
+	if x != nil {
+		return x.EndedStep
+	}
+	return 0
+}
+
 var File_leg_proto protoreflect.FileDescriptor
 
 const file_leg_proto_rawDesc = "" +
 	"\n" +
-	"\tleg.proto\x12\x05kedge\"Q\n" +
+	"\tleg.proto\x12\x05kedge\"r\n" +
 	"\x03Leg\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04step\x18\x04 \x01(\x03R\x04stepB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\x04step\x18\x04 \x01(\x03R\x04step\x12\x1f\n" +
+	"\vcopied_from\x18\x05 \x01(\tR\n" +
+	"copiedFrom\"\x98\x01\n" +
+	"\aOpenLeg\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1e\n" +
+	"\bbegan_at\x18\x03 \x01(\x03H\x00R\abeganAt\x88\x01\x01\x12\x19\n" +
+	"\bended_id\x18\x04 \x01(\x04R\aendedId\x12\x1d\n" +
+	"\n" +
+	"ended_step\x18\x05 \x01(\x03R\tendedStepB\v\n" +
+	"\t_began_atB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_leg_proto_rawDescOnce sync.Once
@@ -115,9 +210,10 @@ func file_leg_proto_rawDescGZIP() []byte {
 	return file_leg_proto_rawDescData
 }
 
-var file_leg_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_leg_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_leg_proto_goTypes = []any{
-	(*Leg)(nil), // 0: kedge.Leg
+	(*Leg)(nil),     // 0: kedge.Leg
+	(*OpenLeg)(nil), // 1: kedge.OpenLeg
 }
 var file_leg_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -132,13 +228,14 @@ func file_leg_proto_init() {
 	if File_leg_proto != nil {
 		return
 	}
+	file_leg_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leg_proto_rawDesc), len(file_leg_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

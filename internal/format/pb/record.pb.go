@@ -788,6 +788,8 @@ type Record struct {
 	Floats        []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                              // by name
 	BlowUps       []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`             // in it or its ancestors, and not dismissed at the commit; oldest first
 	Holds         []*Hold                `protobuf:"bytes,34,rep,name=holds,proto3" json:"holds,omitempty"`                                // its own and its ancestors', unless the store log had them at the commit; oldest first
+	Replacements  []*Replacement         `protobuf:"bytes,810,rep,name=replacements,proto3" json:"replacements,omitempty"`                 // its own and its ancestors', by rising ID and step; absent up to release 0.7.0
+	KeepRule      string                 `protobuf:"bytes,811,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`         // the store's at the commit, for a log that is rebuilt; likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1025,6 +1027,81 @@ func (x *Record) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *Record) GetReplacements() []*Replacement {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
+func (x *Record) GetKeepRule() string {
+	if x != nil {
+		return x.KeepRule
+	}
+	return ""
+}
+
+// Replacement is a checkpoint with which KEDGE_REPLACE took the job back to an earlier step.
+type Replacement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Step          int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Unrestored    uint64                 `protobuf:"varint,3,opt,name=unrestored,proto3" json:"unrestored,omitempty"` // the last one up to this whose run had restored nothing, so that no earlier checkpoint leads to it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replacement) Reset() {
+	*x = Replacement{}
+	mi := &file_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replacement) ProtoMessage() {}
+
+func (x *Replacement) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
+func (*Replacement) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Replacement) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Replacement) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Replacement) GetUnrestored() uint64 {
+	if x != nil {
+		return x.Unrestored
+	}
+	return 0
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1038,7 +1115,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1127,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1140,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Member) GetName() string {
@@ -1118,7 +1195,7 @@ type Notices struct {
 
 func (x *Notices) Reset() {
 	*x = Notices{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1207,7 @@ func (x *Notices) String() string {
 func (*Notices) ProtoMessage() {}
 
 func (x *Notices) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1220,7 @@ func (x *Notices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notices.ProtoReflect.Descriptor instead.
 func (*Notices) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Notices) GetGaps() []*Gap {
@@ -1212,7 +1289,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1301,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1314,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Gap) GetAfter() uint64 {
@@ -1301,7 +1378,7 @@ type PinnedCall struct {
 
 func (x *PinnedCall) Reset() {
 	*x = PinnedCall{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1390,7 @@ func (x *PinnedCall) String() string {
 func (*PinnedCall) ProtoMessage() {}
 
 func (x *PinnedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1403,7 @@ func (x *PinnedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedCall.ProtoReflect.Descriptor instead.
 func (*PinnedCall) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PinnedCall) GetId() uint64 {
@@ -1369,7 +1446,7 @@ type MissedPin struct {
 
 func (x *MissedPin) Reset() {
 	*x = MissedPin{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1458,7 @@ func (x *MissedPin) String() string {
 func (*MissedPin) ProtoMessage() {}
 
 func (x *MissedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1471,7 @@ func (x *MissedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedPin.ProtoReflect.Descriptor instead.
 func (*MissedPin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MissedPin) GetBefore() uint64 {
@@ -1482,7 +1559,7 @@ type DurableEntry struct {
 
 func (x *DurableEntry) Reset() {
 	*x = DurableEntry{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1571,7 @@ func (x *DurableEntry) String() string {
 func (*DurableEntry) ProtoMessage() {}
 
 func (x *DurableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1584,7 @@ func (x *DurableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableEntry.ProtoReflect.Descriptor instead.
 func (*DurableEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DurableEntry) GetId() uint64 {
@@ -1570,7 +1647,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1659,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1672,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Unfinished) GetId() uint64 {
@@ -1625,7 +1702,7 @@ type PinNote struct {
 
 func (x *PinNote) Reset() {
 	*x = PinNote{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1714,7 @@ func (x *PinNote) String() string {
 func (*PinNote) ProtoMessage() {}
 
 func (x *PinNote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1727,7 @@ func (x *PinNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinNote.ProtoReflect.Descriptor instead.
 func (*PinNote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinNote) GetId() uint64 {
@@ -1702,7 +1779,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1791,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1804,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -1777,7 +1854,7 @@ type Patrol struct {
 
 func (x *Patrol) Reset() {
 	*x = Patrol{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1866,7 @@ func (x *Patrol) String() string {
 func (*Patrol) ProtoMessage() {}
 
 func (x *Patrol) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1879,7 @@ func (x *Patrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patrol.ProtoReflect.Descriptor instead.
 func (*Patrol) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Patrol) GetRound() uint32 {
@@ -1890,7 +1967,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +1979,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +1992,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ledger) GetNumber() uint64 {
@@ -2306,7 +2383,7 @@ type Keeping struct {
 
 func (x *Keeping) Reset() {
 	*x = Keeping{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2395,7 @@ func (x *Keeping) String() string {
 func (*Keeping) ProtoMessage() {}
 
 func (x *Keeping) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2408,7 @@ func (x *Keeping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keeping.ProtoReflect.Descriptor instead.
 func (*Keeping) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Keeping) GetZoning() *Zoning {
@@ -2352,7 +2429,7 @@ type Zoning struct {
 
 func (x *Zoning) Reset() {
 	*x = Zoning{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2441,7 @@ func (x *Zoning) String() string {
 func (*Zoning) ProtoMessage() {}
 
 func (x *Zoning) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2454,7 @@ func (x *Zoning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zoning.ProtoReflect.Descriptor instead.
 func (*Zoning) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Zoning) GetTooWide() []string {
@@ -2406,7 +2483,7 @@ type UnknownPins struct {
 
 func (x *UnknownPins) Reset() {
 	*x = UnknownPins{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2495,7 @@ func (x *UnknownPins) String() string {
 func (*UnknownPins) ProtoMessage() {}
 
 func (x *UnknownPins) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2508,7 @@ func (x *UnknownPins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownPins.ProtoReflect.Descriptor instead.
 func (*UnknownPins) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnknownPins) GetSettled() []uint64 {
@@ -2469,7 +2546,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2558,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2571,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Handover) GetDonors() []string {
@@ -2549,7 +2626,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2638,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2651,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -2703,7 +2780,7 @@ const file_record_proto_rawDesc = "" +
 	"\abundles\x18\x01 \x01(\rR\abundles\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12!\n" +
 	"\ffirst_bundle\x18\x03 \x01(\x06R\vfirstBundle\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\x9e\a\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xf5\a\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -2737,9 +2814,17 @@ const file_record_proto_rawDesc = "" +
 	"\awork_ms\x18\x96\x01 \x01(\x03H\x00R\x06workMs\x88\x01\x01\x12%\n" +
 	"\x06floats\x18\x1f \x03(\v2\r.kedge.FloatsR\x06floats\x12(\n" +
 	"\bblow_ups\x18  \x03(\v2\r.kedge.BlowUpR\ablowUps\x12!\n" +
-	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holdsB\n" +
+	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holds\x127\n" +
+	"\freplacements\x18\xaa\x06 \x03(\v2\x12.kedge.ReplacementR\freplacements\x12\x1c\n" +
+	"\tkeep_rule\x18\xab\x06 \x01(\tR\bkeepRuleB\n" +
 	"\n" +
-	"\b_work_msJ\x04\b?\x10@\"\x7f\n" +
+	"\b_work_msJ\x04\b?\x10@\"Q\n" +
+	"\vReplacement\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x1e\n" +
+	"\n" +
+	"unrestored\x18\x03 \x01(\x04R\n" +
+	"unrestored\"\x7f\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
@@ -2920,7 +3005,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
@@ -2931,24 +3016,25 @@ var file_record_proto_goTypes = []any{
 	(*Hold)(nil),         // 6: kedge.Hold
 	(*Summary)(nil),      // 7: kedge.Summary
 	(*Record)(nil),       // 8: kedge.Record
-	(*Member)(nil),       // 9: kedge.Member
-	(*Notices)(nil),      // 10: kedge.Notices
-	(*Gap)(nil),          // 11: kedge.Gap
-	(*PinnedCall)(nil),   // 12: kedge.PinnedCall
-	(*MissedPin)(nil),    // 13: kedge.MissedPin
-	(*DurableEntry)(nil), // 14: kedge.DurableEntry
-	(*Unfinished)(nil),   // 15: kedge.Unfinished
-	(*PinNote)(nil),      // 16: kedge.PinNote
-	(*Epoch)(nil),        // 17: kedge.Epoch
-	(*Patrol)(nil),       // 18: kedge.Patrol
-	(*Ledger)(nil),       // 19: kedge.Ledger
-	(*Keeping)(nil),      // 20: kedge.Keeping
-	(*Zoning)(nil),       // 21: kedge.Zoning
-	(*UnknownPins)(nil),  // 22: kedge.UnknownPins
-	(*Handover)(nil),     // 23: kedge.Handover
-	(*Lease)(nil),        // 24: kedge.Lease
-	(*Atlas)(nil),        // 25: kedge.Atlas
-	(*Timesheet)(nil),    // 26: kedge.Timesheet
+	(*Replacement)(nil),  // 9: kedge.Replacement
+	(*Member)(nil),       // 10: kedge.Member
+	(*Notices)(nil),      // 11: kedge.Notices
+	(*Gap)(nil),          // 12: kedge.Gap
+	(*PinnedCall)(nil),   // 13: kedge.PinnedCall
+	(*MissedPin)(nil),    // 14: kedge.MissedPin
+	(*DurableEntry)(nil), // 15: kedge.DurableEntry
+	(*Unfinished)(nil),   // 16: kedge.Unfinished
+	(*PinNote)(nil),      // 17: kedge.PinNote
+	(*Epoch)(nil),        // 18: kedge.Epoch
+	(*Patrol)(nil),       // 19: kedge.Patrol
+	(*Ledger)(nil),       // 20: kedge.Ledger
+	(*Keeping)(nil),      // 21: kedge.Keeping
+	(*Zoning)(nil),       // 22: kedge.Zoning
+	(*UnknownPins)(nil),  // 23: kedge.UnknownPins
+	(*Handover)(nil),     // 24: kedge.Handover
+	(*Lease)(nil),        // 25: kedge.Lease
+	(*Atlas)(nil),        // 26: kedge.Atlas
+	(*Timesheet)(nil),    // 27: kedge.Timesheet
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
@@ -2958,43 +3044,44 @@ var file_record_proto_depIdxs = []int32{
 	4,  // 4: kedge.BlowUp.before:type_name -> kedge.Floats
 	1,  // 5: kedge.Record.bundles:type_name -> kedge.Bundle
 	7,  // 6: kedge.Record.summary:type_name -> kedge.Summary
-	17, // 7: kedge.Record.ancestry:type_name -> kedge.Epoch
-	9,  // 8: kedge.Record.joined:type_name -> kedge.Member
-	11, // 9: kedge.Record.gaps:type_name -> kedge.Gap
-	12, // 10: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
-	13, // 11: kedge.Record.missed_pins:type_name -> kedge.MissedPin
+	18, // 7: kedge.Record.ancestry:type_name -> kedge.Epoch
+	10, // 8: kedge.Record.joined:type_name -> kedge.Member
+	12, // 9: kedge.Record.gaps:type_name -> kedge.Gap
+	13, // 10: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
+	14, // 11: kedge.Record.missed_pins:type_name -> kedge.MissedPin
 	3,  // 12: kedge.Record.versions:type_name -> kedge.Versions
-	25, // 13: kedge.Record.atlas:type_name -> kedge.Atlas
+	26, // 13: kedge.Record.atlas:type_name -> kedge.Atlas
 	4,  // 14: kedge.Record.floats:type_name -> kedge.Floats
 	5,  // 15: kedge.Record.blow_ups:type_name -> kedge.BlowUp
 	6,  // 16: kedge.Record.holds:type_name -> kedge.Hold
-	11, // 17: kedge.Notices.gaps:type_name -> kedge.Gap
-	12, // 18: kedge.Notices.pins:type_name -> kedge.PinnedCall
-	13, // 19: kedge.Notices.missed:type_name -> kedge.MissedPin
-	9,  // 20: kedge.Notices.members:type_name -> kedge.Member
-	14, // 21: kedge.Notices.flaws:type_name -> kedge.DurableEntry
-	17, // 22: kedge.Notices.epoch:type_name -> kedge.Epoch
-	9,  // 23: kedge.Ledger.roster:type_name -> kedge.Member
-	14, // 24: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	11, // 25: kedge.Ledger.gaps:type_name -> kedge.Gap
-	12, // 26: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	13, // 27: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
-	15, // 28: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	16, // 29: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	17, // 30: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	11, // 31: kedge.Ledger.recovered:type_name -> kedge.Gap
-	22, // 32: kedge.Ledger.unknown_pins:type_name -> kedge.UnknownPins
-	18, // 33: kedge.Ledger.patrol:type_name -> kedge.Patrol
-	26, // 34: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
-	23, // 35: kedge.Ledger.handover:type_name -> kedge.Handover
-	20, // 36: kedge.Ledger.keeping:type_name -> kedge.Keeping
-	21, // 37: kedge.Keeping.zoning:type_name -> kedge.Zoning
-	26, // 38: kedge.Lease.timesheet:type_name -> kedge.Timesheet
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	9,  // 17: kedge.Record.replacements:type_name -> kedge.Replacement
+	12, // 18: kedge.Notices.gaps:type_name -> kedge.Gap
+	13, // 19: kedge.Notices.pins:type_name -> kedge.PinnedCall
+	14, // 20: kedge.Notices.missed:type_name -> kedge.MissedPin
+	10, // 21: kedge.Notices.members:type_name -> kedge.Member
+	15, // 22: kedge.Notices.flaws:type_name -> kedge.DurableEntry
+	18, // 23: kedge.Notices.epoch:type_name -> kedge.Epoch
+	10, // 24: kedge.Ledger.roster:type_name -> kedge.Member
+	15, // 25: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	12, // 26: kedge.Ledger.gaps:type_name -> kedge.Gap
+	13, // 27: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	14, // 28: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	16, // 29: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	17, // 30: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	18, // 31: kedge.Ledger.epochs:type_name -> kedge.Epoch
+	12, // 32: kedge.Ledger.recovered:type_name -> kedge.Gap
+	23, // 33: kedge.Ledger.unknown_pins:type_name -> kedge.UnknownPins
+	19, // 34: kedge.Ledger.patrol:type_name -> kedge.Patrol
+	27, // 35: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
+	24, // 36: kedge.Ledger.handover:type_name -> kedge.Handover
+	21, // 37: kedge.Ledger.keeping:type_name -> kedge.Keeping
+	22, // 38: kedge.Keeping.zoning:type_name -> kedge.Zoning
+	27, // 39: kedge.Lease.timesheet:type_name -> kedge.Timesheet
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -3011,7 +3098,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -106,9 +106,14 @@ func (c *Console) stateOffStore(ctx context.Context, command *pb.Command) string
 	return "unknown"
 }
 
-// checkWriter keeps root from leaving files in a user's store that the user cannot read.
+// checkWriter comes before every write to a store. It refuses one that is another user's, in whole or in part.
 func (c *Console) checkWriter(ctx context.Context) error {
-	return timedOut(ctx, store.CheckWriter(ctx, c.client.Store(), creds.Key))
+	st := c.client.Store()
+	err := store.CheckWriter(ctx, st, creds.Key)
+	if err == nil {
+		err = store.CheckOwn(ctx, st)
+	}
+	return timedOut(ctx, err)
 }
 
 func infos(all []*stored.Checkpoint) *pb.Answer {

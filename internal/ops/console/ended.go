@@ -22,5 +22,5 @@ func agentsEnded(ctx context.Context, st store.Store) bool {
 // isArchive reports whether only commands have written the store, so that no node can have anything of it.
 func isArchive(ctx context.Context, st store.Store) bool {
 	entry, _ := ledger.Read(ctx, st) // a store that fails proves nothing
-	return len(entry.GetArchiveOf()) > 0 && entry.Location == ""
+	return ledger.IsArchive(entry)
 }

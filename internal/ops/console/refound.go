@@ -54,7 +54,7 @@ func (c *Console) Refound(ctx context.Context, home string) error {
 	newest, err := epoch.Refound(ctx, st, origin.Identity, records)
 	if err == nil {
 		c.remark("the store has a new log. Start the job on the nodes that saved checkpoint %d (step %d), and it goes on from their copies. "+
-			"Until then that one may be listed as lost. Whatever only the store had is gone", newest.Id, newest.Step)
+			"Until then that one may be listed as lost. Whatever only the store had is gone, such as a `kedge keep` from after that checkpoint, so check the rule with that command", newest.Id, newest.Step)
 	}
 	return timedOut(ctx, err)
 }

@@ -6,6 +6,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/health"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -15,7 +16,10 @@ func (c *Console) FindStep(ctx context.Context, step int64, storeOnly bool) (uin
 	if err != nil {
 		return 0, err
 	}
-	return ownOfStep(answer.Checkpoints, step)
+	glance, cancel := context.WithTimeout(ctx, glanceTimeout)
+	defer cancel()
+	past, _ := ledger.ReadPast(glance, c.client.Store()) // a leader can be reached while the store is down
+	return ownOfStep(answer.Checkpoints, past.Descent(), step)
 }
 
 // FindPin returns the ID of the checkpoint that an unpin of a step gives up.
@@ -28,12 +32,19 @@ func (c *Console) FindPin(ctx context.Context, step int64) (uint64, error) {
 }
 
 // ownOfStep takes the newest that is not lost, if there is one. It takes none that was passed over, since the job's own may be out of sight.
-func ownOfStep(all []*pb.CheckpointInfo, step int64) (uint64, error) {
+func ownOfStep(all []*pb.CheckpointInfo, line *pb.Descent, step int64) (uint64, error) {
 	var lost, passedOver []uint64
 	for _, k := range slices.Backward(all) {
+		if health.LacksRecord(k) {
+			continue
+		}
+		own := !k.PassedOver && !line.Replaced(k.Id, k.Step)
+		if own {
+			line.Add(k.Id, k.Step, k.Versions)
+		}
 		switch {
-		case health.LacksRecord(k) || k.Step != step:
-		case k.PassedOver:
+		case k.Step != step:
+		case !own:
 			passedOver = append(passedOver, k.Id)
 		case k.State == pb.StateLost:
 			lost = append(lost, k.Id)

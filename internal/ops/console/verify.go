@@ -23,7 +23,7 @@ import (
 func (c *Console) Verify(ctx context.Context, id uint64, storeOnly bool) error {
 	answer, err := c.doOrRead(ctx, &pb.Command{Verb: pb.Command_VERIFY, Id: id}, storeOnly,
 		func(ctx context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
-			return c.verifyStore(store.Persistent(ctx), all, id, !storeOnly)
+			return c.verifyStore(store.Persistent(ctx), all, id, !storeOnly || c.archived) // an archive is mended by what its log says
 		})
 	if err != nil {
 		return err
@@ -100,7 +100,9 @@ func (c *Console) logFindings(ctx context.Context, found []uint64, damage []*pb.
 	if err == nil {
 		err = epoch.NewVisitor(c.client.Store()).Verified(ctx, found, damage)
 	}
-	if err != nil {
+	if err != nil && c.archived {
+		c.remark("the archive's log could not be told what this found, so its owner must run `kedge verify` on it before `kedge archive` can mend it: %v", err)
+	} else if err != nil {
 		c.remark("the store log could not be told what this found, so `kedge list` may differ until agents verify or restore: %v", err)
 	}
 }

@@ -96,7 +96,7 @@ func copyBundle(ctx context.Context, src bundle.Source, to store.Store, key stri
 		pipe.CloseWithError(err)
 		unread <- err
 	}()
-	err = to.Put(ctx, key, body)
+	err = to.Put(store.WithSize(ctx, b.Bytes+b.Bytes/16), key, body) // with ample room for the index
 	body.CloseWithError(err)
 	return cmp.Or(<-unread, err)
 }

@@ -119,6 +119,14 @@ func Read(ctx context.Context, st store.Store) (Listing, error) {
 	return Listing{view, all}, nil
 }
 
+// Descent says which checkpoints the job descends from.
+func (l Listing) Descent() *pb.Descent {
+	if i := slices.IndexFunc(l.Checkpoints, func(k *Checkpoint) bool { return k.Info.Id == l.Floor }); i >= 0 {
+		return l.Ledger.Descent(l.Checkpoints[i].record)
+	}
+	return l.Ledger.Descent(nil)
+}
+
 // InStore is false for a pin that only the nodes can have.
 func (k *Checkpoint) InStore() bool { return k.dir != "" }
 

@@ -238,6 +238,10 @@ func (at *Attempts) commit(run *pb.Run, a *Attempt, t *timeline, ready func(*fle
 		record.Parent = at.cat.Checkpoints[n-1].Record.Id
 	}
 	at.complete(record, t.called)
+	record.KeepRule = at.cat.Next.KeepRule
+	if parent := at.cat.Find(record.Parent); !catalog.Unread(parent) {
+		record.Follow(parent.Record, at.cat.LastId+1, run.Continues || run.Verdict != nil || parent.Record.Run == run.Origin)
+	}
 	at.cat.InheritHolds(record)
 	for _, p := range a.pieces {
 		if p.HoldSeq != 0 {
