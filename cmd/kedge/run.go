@@ -33,6 +33,7 @@ type runOptions struct {
 	leg, firstLeg                                       string
 	nextAt, keeperOptions                               string
 	agentFlags                                          []string
+	lastStep                                            int64
 	typedLeg                                            bool // even if it is empty, as from a variable that is not set
 	typedStore, typedDir                                bool // on the command line, and not by a setting
 }
@@ -105,6 +106,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.StringVar(&o.deadline, "deadline", "", "have the last checkpoint durable by then: 11h30m, or 2030-01-31T18:00 (default: the end of the Slurm job)")
 	f.StringVar(&o.leg, "leg", "", "for a workflow tool: run this part of the job, a number or a span such as 2030-01..2030-02, if the one before it has finished")
 	f.StringVar(&o.firstLeg, "first-leg", "", "the number or the start of the leg that needs none before it (default 1)")
+	f.Int64Var(&o.lastStep, "last-step", 0, "with --leg: the step of its last checkpoint, so that a model which leaves early does not finish it")
 	f.BoolVar(&o.Requeue, "requeue", false, "requeue the Slurm job when it runs out of time or nodes")
 	f.BoolVar(&o.Chain, "chain", false, "submit a Slurm job that takes over from this one, and --requeue if that does not start in time")
 	f.DurationVar(&o.ChainAhead, "chain-ahead", 0, "how long before this job's stop another may take over (default: a tenth of the allocation)")
@@ -213,6 +215,7 @@ func (o *runOptions) parse() (err error) {
 		if o.Leg, err = legs.Parse(o.leg, o.firstLeg); err != nil {
 			return err
 		}
+		o.Leg.LastStep = o.lastStep
 	}
 	if o.KeeperJob.Options, err = shellquote.Split(o.keeperOptions); err != nil {
 		return errcode.New(errcode.Invalid, "--keeper-sbatch: %w", err)

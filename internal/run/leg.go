@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/jobstate"
@@ -13,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/run/legs"
 	"halyard.example/kedge/internal/store"
@@ -25,6 +29,10 @@ type leg struct {
 	seen  uint64 // the newest checkpoint in the last status
 	// furthest is the latest step that the job has stood at since this try's first launch. The leg cannot end before it.
 	furthest int64
+	// launchedAt is the job's newest checkpoint at the last launch, or nil.
+	launchedAt *pb.CheckpointInfo
+	// unseen is set if status 0 does not show that the model ran: it does not call Kedge, and its script may hide a failure.
+	unseen bool
 }
 
 // checkLeg drops the leg of an errand, and that of a rehearsal, whose store lacks the earlier ones.
@@ -86,8 +94,71 @@ func (l *leg) confirm(ctx context.Context, c *Config) (*Result, error) {
 	return &Result{Outcome: Finished, Reason: fmt.Sprintf("NOTHING WAS RUN: leg %v has already finished, at step %d", l.Span, l.place.Last.Step)}, nil
 }
 
-// isFirst is true of a leg whose steps cannot be set against those of one before it. The store's checkpoints may be a spin-up's, so its model must at least run.
-func (l *leg) isFirst() bool { return l.IsSet() && l.place.Last == nil }
+// byLegStep returns a checkpoint, or nil, with the step by which legs are compared.
+func byLegStep(k *pb.CheckpointInfo) *pb.CheckpointInfo {
+	if k = proto.CloneOf(k); k != nil {
+		k.Step = legs.StepOf(k.Step, k.Versions)
+	}
+	return k
+}
+
+// brief has the supervisor go by what this leg's own model has done. The job's last run may have been a spin-up, another leg, or a look at a checkpoint.
+func (l *leg) brief(c *supervisor.Config) {
+	if !l.IsSet() {
+		return
+	}
+	l.unseen = c.Watched && c.Lenient
+	if c.Reached = l.place.Ended(l.Span); c.Reached != nil {
+		c.EndedAt = &c.Reached.Id
+	} else {
+		c.Unfinished = true
+	}
+}
+
+// doubt returns why a model that has exited with 0 at a checkpoint is not known to have reached the leg's end, or "".
+func (l *leg) doubt(id uint64, step int64) string {
+	switch {
+	case l.LastStep != 0 && step != l.LastStep:
+		return fmt.Sprintf("its last checkpoint is of step %d, and leg %v ends at step %d", step, l.Span, l.LastStep)
+	case l.LastStep != 0:
+	case !l.place.HasSaved(step):
+		return fmt.Sprintf("leg %v has saved no step of its own, since the job was at step %d when it began. If it ends there, say so with --last-step; if it ends earlier, roll the job back", l.Span, step)
+	case l.unseen && !l.hasMoved(step) && id != l.place.Ended(l.Span).GetId():
+		return fmt.Sprintf("its last launch saved no set, and its script would hide a model that did not start. Look at its output; if leg %v does end at step %d, say so with --last-step", l.Span, step)
+	}
+	return ""
+}
+
+// hasMoved reports whether the last launch has brought the job to a step.
+func (l *leg) hasMoved(step int64) bool { return l.launchedAt == nil || step > l.launchedAt.Step }
+
+// note keeps what the leg's next try must know. If the store does not take it, that try has less evidence.
+func (l *leg) note(ctx context.Context, storeURL string, newest *pb.CheckpointInfo, reached *pb.Outcome, isLaunching bool) {
+	switch {
+	case isLaunching:
+		l.launchedAt = newest
+		l.place.Launch(l.Span, newest)
+	case reached == nil || reached.Id != newest.GetId() || reached.Id == l.place.Ended(l.Span).GetId():
+		return
+	case newest.Step >= l.furthest && l.doubt(newest.Id, newest.Step) == "":
+		l.place.End(reached)
+	default:
+		return
+	}
+	if l.place.Unstored() {
+		_ = withStore(ctx, storeURL, timing.StoreRead, l.place.Store)
+	}
+}
+
+// forgive leaves out of a status the missed pins that lie beyond the leg's last checkpoint. They are a later leg's to make good.
+func (l *leg) forgive(status *pb.Status, last *pb.CheckpointInfo) *pb.Status {
+	if !l.IsSet() || last == nil {
+		return status
+	}
+	status, last = proto.CloneOf(status), byLegStep(last)
+	status.MissedPins = slices.DeleteFunc(status.MissedPins, func(m *pb.MissedPin) bool { return m.Step > last.Step && m.Before <= last.Id && !m.More })
+	return status
+}
 
 // allows refuses to fall back into an earlier leg, whose steps this one's command would compute with the wrong input.
 func (l *leg) allows(rollback *pb.Command) error {
@@ -99,10 +170,11 @@ func (l *leg) allows(rollback *pb.Command) error {
 
 // heed ends a leg whose job has been taken back to before its start, by whatever means. It asks the store before each relaunch,
 // and when the newest checkpoint looks too early. A store that does not answer holds nothing up, since record asks again.
-func (l *leg) heed(ctx context.Context, storeURL string, status *pb.Status, launches int, isLaunching bool) error {
-	newest, relaunches := facts.Newest(status), isLaunching && launches > 1
-	if launches > 0 {
+func (l *leg) heed(ctx context.Context, storeURL string, status *pb.Status, h supervisor.History, isLaunching bool) error {
+	newest, relaunches := byLegStep(facts.Newest(status)), isLaunching && h.Launches > 1
+	if l.IsSet() && h.Launches > 0 {
 		l.furthest = max(l.furthest, newest.GetStep())
+		l.note(ctx, storeURL, newest, h.Reached, isLaunching)
 	}
 	if l.place.Last == nil || status == nil {
 		return nil
@@ -135,13 +207,19 @@ func (l *leg) end(ctx context.Context, r *runner, result *Result) {
 	if !l.IsSet() || result.Outcome != Finished {
 		return
 	}
-	if result.WentBack() || result.Durable != nil && result.Durable.Step < l.furthest {
+	last := byLegStep(result.Durable)
+	if result.WentBack() || last != nil && last.Step < l.furthest {
 		result.Outcome = Stopped
-		result.Reason = fmt.Sprintf("the job reached the end of leg %v, but has since been taken back to step %d", l.Span, result.Durable.Step)
-	} else if !l.place.Advances(result.Durable) {
+		result.Reason = fmt.Sprintf("the job reached the end of leg %v, but has since been taken back to step %d", l.Span, last.Step)
+	} else if !l.place.Advances(last) {
 		result.Outcome = GaveUp
 		result.Reason = fmt.Sprintf("the job exited with status 0, but leg %v has saved no step of its own. Give the model this leg's end, and have it take a checkpoint there", l.Span)
-	} else if err := l.record(ctx, r, result.Durable); errors.Is(err, errTakenBack) {
+	} else if why := l.doubt(last.Id, last.Step); why != "" {
+		result.Outcome, result.Reason = GaveUp, "the job exited with status 0, but "+why
+		if last.Step < l.LastStep && l.hasMoved(last.Step) { // another try gets further
+			result.Outcome = Stopped
+		}
+	} else if err := l.record(ctx, r, last); errors.Is(err, errTakenBack) {
 		result.Outcome, result.Reason = GaveUp, err.Error()
 	} else if err != nil {
 		result.Outcome, result.Reason = Stopped, fmt.Sprintf("the job finished, but the store could not record the end of leg %v: %v", l.Span, err)

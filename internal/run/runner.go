@@ -138,7 +138,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		config.Unfinished, config.Reached = config.Interrupted && !before.Closed, before.Reached
 		config.Rhythm = inheritedSilence(before.Rhythm, rhythmsCommand(&r.Config), config.Unfinished || r.Leg.IsSet())
 	}
-	config.Unfinished = config.Unfinished || r.leg.isFirst()
+	r.leg.brief(&config)
 	s := supervisor.New(config, r.site.shape, r.name, strays, time.Now())
 	result, err := r.supervise(ctx, s)
 	// Slurm holds a step back while the controller is busy, or one of its nodes does not respond. The next allocation may do better.
@@ -271,7 +271,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			return Result{}, err
 		}
 		d := s.Decide(o)
-		if err := r.leg.heed(ctx, r.Store, o.Status, s.History().Launches, d.Launch != nil); err != nil {
+		if err := r.leg.heed(ctx, r.Store, o.Status, s.History(), d.Launch != nil); err != nil {
 			return Result{}, err
 		}
 		r.site.reserve.order(ctx, o, d.Shortage, &background)

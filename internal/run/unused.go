@@ -51,7 +51,7 @@ func sayUnused(s *site) {
 			say(typed("notify-after"), "there is no --notify")
 		}
 		if !s.Leg.IsSet() {
-			say(typed("first-leg"), "there is no --leg")
+			say(typed("first-leg", "last-step"), "there is no --leg")
 		}
 	}
 	if s.agents == nil {

@@ -1,8 +1,11 @@
 package legs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+
+	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
@@ -13,27 +16,55 @@ import (
 type Place struct {
 	Last *pb.Leg // the newest leg that the job has finished, or nil
 	Done bool    // that is the one which was asked for
+
+	after        uint64 // the checkpoint or the reset that this leg comes after
+	open, stored *pb.OpenLeg
 }
 
 // Admit refuses any leg but the last that the job has finished, and the one that starts where that ended. It changes nothing.
-func Admit(ctx context.Context, st store.Store, r Request) (Place, error) {
+func Admit(ctx context.Context, st store.Store, r Request) (p Place, err error) {
 	h, err := readHistory(ctx, st)
 	if err != nil {
-		return Place{}, err
+		return p, err
 	}
+	if p, err = h.place(ctx, r); err != nil || p.Done {
+		return p, err
+	}
+	p.after = max(p.after, p.Last.GetId(), h.Log.ResetAt)
+	p.open, err = readOpen(ctx, st, p.after)
+	p.stored = proto.CloneOf(p.open)
+	return p, err
+}
+
+func (h *history) place(ctx context.Context, r Request) (Place, error) {
 	last, err := h.previous(ctx)
-	switch {
+	here, unknown := h.Location(ctx)
+	switch err := cmp.Or(err, unknown); {
 	case err != nil:
 		return Place{}, err
 	case last == nil && r.Start != r.First:
+		from := ""
+		if h.Head != nil {
+			from = fmt.Sprintf(", and starts at step %d", h.Head.Step)
+		}
 		return Place{}, errcode.New(errcode.Invalid, "leg %v cannot run, since the job has finished no leg, and its first starts at %s. "+
-			"Check --store, and run the earlier legs. If this one is meant to be the first, give --first-leg %s", r.Span, r.First, r.Start)
+			"Check --store, and run the earlier legs. If this one is meant to be the first%s, give --first-leg %s", r.Span, r.First, from, r.Start)
 	case last == nil || last.End == r.Start:
 		return Place{Last: last}, nil
-	case spanOf(last) == r.Span:
+	case r.Start == r.First && last.CopiedFrom != "" && last.CopiedFrom != here: // a branch may count its legs anew
+		return Place{after: last.Id}, nil
+	case spanOf(last) != r.Span:
+		return Place{}, refusal(ctx, h, last, r.Span)
+	case r.LastStep == 0 || r.LastStep == last.Step:
 		return Place{Last: last, Done: true}, nil
+	case r.LastStep < last.Step:
+		return Place{}, errcode.New(errcode.Invalid, "leg %v has finished at step %d, which is past its --last-step %d; correct that, or roll the job back", r.Span, last.Step, r.LastStep)
 	}
-	return Place{}, refusal(ctx, h, last, r.Span)
+	// It was taken for finished too early, so it goes on.
+	for spanOf(last) == r.Span && err == nil {
+		last, err = h.previous(ctx)
+	}
+	return Place{Last: last}, err
 }
 
 // refusal looks for s among the earlier legs, to name the way on.
@@ -44,6 +75,7 @@ func refusal(ctx context.Context, h *history, last *pb.Leg, s Span) error {
 		switch {
 		case err != nil:
 			return errcode.New(errcode.Invalid, "%s", stands)
+		case spanOf(before) == spanOf(leg): // it was taken for finished too early
 		case leg.Start == s.Start && before == nil:
 			return errcode.New(errcode.Invalid, "%s. To compute the job again from its first leg, give it a new store", stands)
 		case leg.Start == s.Start:
@@ -56,6 +88,6 @@ func refusal(ctx context.Context, h *history, last *pb.Leg, s Span) error {
 }
 
 // Advances reports whether a checkpoint has work that the legs before this place lack.
-func (p Place) Advances(k *pb.CheckpointInfo) bool {
+func (p *Place) Advances(k *pb.CheckpointInfo) bool {
 	return k != nil && (p.Last == nil || k.Step > p.Last.Step)
 }

@@ -18,7 +18,7 @@ func TestParse(t *testing.T) {
 		"20300101T0000Z..20300201T0000Z": {"20300101T0000Z", "20300201T0000Z"}} {
 		r, err := Parse(text, "")
 		require.NoError(t, err, text)
-		require.Equal(t, Request{want, "1"}, r)
+		require.Equal(t, Request{Span: want, First: "1"}, r)
 	}
 	for _, text := range []string{"", "..", "2030-01..", "..2030-01", "a..a", "1..01", "a..b..c", "2030-01", "-1", "a..\xff", "18446744073709551615"} {
 		_, err := Parse(text, "")
@@ -55,8 +55,8 @@ func TestALegCountsWhileTheJobDescendsFromIt(t *testing.T) {
 
 func TestADamagedRecordAdmitsNothing(t *testing.T) {
 	st := finishedThree(t, &pb.Ledger{Floor: 30})
-	require.NoError(t, st.Put(t.Context(), key(30), bytes.NewReader(nil)))
-	_, err := Admit(t.Context(), st, Request{Span{"3", "4"}, "1"})
+	require.NoError(t, st.Put(t.Context(), ledger.LegKey(30), bytes.NewReader(nil)))
+	_, err := Admit(t.Context(), st, Request{Span: Span{"3", "4"}, First: "1"})
 	require.Equal(t, errcode.Unsafe, errcode.CodeOf(err))
 }
 

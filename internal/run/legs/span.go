@@ -2,6 +2,7 @@
 //
 // The store has a file for each leg that has finished, which names its last checkpoint and is never changed. The leg counts for
 // as long as the job descends from that checkpoint. So whatever takes the job back, such as a rollback, takes its legs back too.
+// Another file says which leg was launched next, from which step, and whether its model has come to its end.
 package legs
 
 import (
@@ -23,7 +24,8 @@ type Span struct{ Start, End string }
 // Request is what a `kedge run` is asked to do. Its zero value is a job with no legs.
 type Request struct {
 	Span
-	First string // the start of the leg that needs none before it
+	First    string // the start of the leg that needs none before it
+	LastStep int64  // the step at which it ends, or 0 if the user has not said
 }
 
 // IsSet reports whether the job has legs.
@@ -38,7 +40,7 @@ func Parse(leg, first string) (Request, error) {
 		return Request{}, errcode.New(errcode.Invalid, "--leg is %q; give a number, or a span such as 2030-01..2030-02", leg)
 	}
 	first, _, _ = strings.Cut(first, separator)
-	r := Request{Span{plain(start), plain(end)}, cmp.Or(plain(first), "1")}
+	r := Request{Span: Span{plain(start), plain(end)}, First: cmp.Or(plain(first), "1")}
 	if lacksEnd := r.Start == "" || r.End == ""; lacksEnd || r.Start == r.End || strings.Contains(end, separator) || !utf8.ValidString(leg) {
 		return Request{}, errcode.New(errcode.Invalid, "--leg is %q; a span needs a start and another end, as in 2030-01..2030-02", leg)
 	}
@@ -63,3 +65,11 @@ func (s Span) String() string {
 }
 
 func spanOf(leg *pb.Leg) Span { return Span{leg.GetStart(), leg.GetEnd()} }
+
+// StepOf returns how far a job has come with a checkpoint. A VeloC checkpoint's own step is that of one name, which may count apart.
+func StepOf(step int64, versions *pb.Versions) int64 {
+	for _, v := range versions.GetNames() {
+		step = max(step, v.Number)
+	}
+	return step
+}
