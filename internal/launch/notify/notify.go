@@ -141,5 +141,6 @@ func (h *Hook) Close() {
 	select {
 	case <-done:
 	case <-time.After(waits.NotifyGrace):
+		h.complain(fmt.Sprintf("the command of --notify is still running after %v, and a scheduler will kill it with the job; have it submit a job for long work", waits.NotifyGrace))
 	}
 }
