@@ -789,6 +789,8 @@ type Record struct {
 	Floats         []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                              // by name
 	BlowUps        []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`             // in it or its ancestors, and not dismissed at the commit; oldest first
 	Holds          []*Hold                `protobuf:"bytes,34,rep,name=holds,proto3" json:"holds,omitempty"`                                // its own and its ancestors', unless the store log had them at the commit; oldest first
+	Replacements   []*Replacement         `protobuf:"bytes,810,rep,name=replacements,proto3" json:"replacements,omitempty"`                 // its own and its ancestors', by rising ID and step; absent up to release 0.7.0
+	KeepRule       string                 `protobuf:"bytes,811,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`         // the store's at the commit, for a log that is rebuilt; likewise
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1033,6 +1035,81 @@ func (x *Record) GetHolds() []*Hold {
 	return nil
 }
 
+func (x *Record) GetReplacements() []*Replacement {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
+func (x *Record) GetKeepRule() string {
+	if x != nil {
+		return x.KeepRule
+	}
+	return ""
+}
+
+// Replacement is a checkpoint with which KEDGE_REPLACE took the job back to an earlier step.
+type Replacement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Step          int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Unrestored    uint64                 `protobuf:"varint,3,opt,name=unrestored,proto3" json:"unrestored,omitempty"` // the last one up to this whose run had restored nothing, so that no earlier checkpoint leads to it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replacement) Reset() {
+	*x = Replacement{}
+	mi := &file_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replacement) ProtoMessage() {}
+
+func (x *Replacement) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
+func (*Replacement) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Replacement) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Replacement) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Replacement) GetUnrestored() uint64 {
+	if x != nil {
+		return x.Unrestored
+	}
+	return 0
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1046,7 +1123,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1135,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1148,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Member) GetName() string {
@@ -1126,7 +1203,7 @@ type Notices struct {
 
 func (x *Notices) Reset() {
 	*x = Notices{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1215,7 @@ func (x *Notices) String() string {
 func (*Notices) ProtoMessage() {}
 
 func (x *Notices) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1228,7 @@ func (x *Notices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notices.ProtoReflect.Descriptor instead.
 func (*Notices) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Notices) GetGaps() []*Gap {
@@ -1220,7 +1297,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1309,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1322,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Gap) GetAfter() uint64 {
@@ -1309,7 +1386,7 @@ type PinnedCall struct {
 
 func (x *PinnedCall) Reset() {
 	*x = PinnedCall{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1398,7 @@ func (x *PinnedCall) String() string {
 func (*PinnedCall) ProtoMessage() {}
 
 func (x *PinnedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1411,7 @@ func (x *PinnedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedCall.ProtoReflect.Descriptor instead.
 func (*PinnedCall) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PinnedCall) GetId() uint64 {
@@ -1377,7 +1454,7 @@ type MissedPin struct {
 
 func (x *MissedPin) Reset() {
 	*x = MissedPin{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1466,7 @@ func (x *MissedPin) String() string {
 func (*MissedPin) ProtoMessage() {}
 
 func (x *MissedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1479,7 @@ func (x *MissedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedPin.ProtoReflect.Descriptor instead.
 func (*MissedPin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MissedPin) GetBefore() uint64 {
@@ -1490,7 +1567,7 @@ type DurableEntry struct {
 
 func (x *DurableEntry) Reset() {
 	*x = DurableEntry{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1579,7 @@ func (x *DurableEntry) String() string {
 func (*DurableEntry) ProtoMessage() {}
 
 func (x *DurableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1592,7 @@ func (x *DurableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableEntry.ProtoReflect.Descriptor instead.
 func (*DurableEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DurableEntry) GetId() uint64 {
@@ -1578,7 +1655,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1667,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1680,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Unfinished) GetId() uint64 {
@@ -1633,7 +1710,7 @@ type PinNote struct {
 
 func (x *PinNote) Reset() {
 	*x = PinNote{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1722,7 @@ func (x *PinNote) String() string {
 func (*PinNote) ProtoMessage() {}
 
 func (x *PinNote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1735,7 @@ func (x *PinNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinNote.ProtoReflect.Descriptor instead.
 func (*PinNote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinNote) GetId() uint64 {
@@ -1710,7 +1787,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1799,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1812,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -1785,7 +1862,7 @@ type Patrol struct {
 
 func (x *Patrol) Reset() {
 	*x = Patrol{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1874,7 @@ func (x *Patrol) String() string {
 func (*Patrol) ProtoMessage() {}
 
 func (x *Patrol) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1887,7 @@ func (x *Patrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patrol.ProtoReflect.Descriptor instead.
 func (*Patrol) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Patrol) GetRound() uint32 {
@@ -1898,7 +1975,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1987,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2000,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ledger) GetNumber() uint64 {
@@ -2314,7 +2391,7 @@ type Keeping struct {
 
 func (x *Keeping) Reset() {
 	*x = Keeping{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2403,7 @@ func (x *Keeping) String() string {
 func (*Keeping) ProtoMessage() {}
 
 func (x *Keeping) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2416,7 @@ func (x *Keeping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keeping.ProtoReflect.Descriptor instead.
 func (*Keeping) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Keeping) GetZoning() *Zoning {
@@ -2360,7 +2437,7 @@ type Zoning struct {
 
 func (x *Zoning) Reset() {
 	*x = Zoning{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2449,7 @@ func (x *Zoning) String() string {
 func (*Zoning) ProtoMessage() {}
 
 func (x *Zoning) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2462,7 @@ func (x *Zoning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zoning.ProtoReflect.Descriptor instead.
 func (*Zoning) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Zoning) GetTooWide() []string {
@@ -2414,7 +2491,7 @@ type UnknownPins struct {
 
 func (x *UnknownPins) Reset() {
 	*x = UnknownPins{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2503,7 @@ func (x *UnknownPins) String() string {
 func (*UnknownPins) ProtoMessage() {}
 
 func (x *UnknownPins) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2516,7 @@ func (x *UnknownPins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownPins.ProtoReflect.Descriptor instead.
 func (*UnknownPins) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnknownPins) GetSettled() []uint64 {
@@ -2477,7 +2554,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2566,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2579,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Handover) GetDonors() []string {
@@ -2557,7 +2634,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2646,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2659,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -2711,7 +2788,7 @@ const file_record_proto_rawDesc = "" +
 	"\abundles\x18\x01 \x01(\rR\abundles\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12!\n" +
 	"\ffirst_bundle\x18\x03 \x01(\x06R\vfirstBundle\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xca\a\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xa1\b\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -2746,9 +2823,17 @@ const file_record_proto_rawDesc = "" +
 	"\awork_ms\x18\x96\x01 \x01(\x03H\x00R\x06workMs\x88\x01\x01\x12%\n" +
 	"\x06floats\x18\x1f \x03(\v2\r.kedge.FloatsR\x06floats\x12(\n" +
 	"\bblow_ups\x18  \x03(\v2\r.kedge.BlowUpR\ablowUps\x12!\n" +
-	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holdsB\n" +
+	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holds\x127\n" +
+	"\freplacements\x18\xaa\x06 \x03(\v2\x12.kedge.ReplacementR\freplacements\x12\x1c\n" +
+	"\tkeep_rule\x18\xab\x06 \x01(\tR\bkeepRuleB\n" +
 	"\n" +
-	"\b_work_msJ\x04\b?\x10@\"\x7f\n" +
+	"\b_work_msJ\x04\b?\x10@\"Q\n" +
+	"\vReplacement\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x1e\n" +
+	"\n" +
+	"unrestored\x18\x03 \x01(\x04R\n" +
+	"unrestored\"\x7f\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
@@ -2929,7 +3014,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
@@ -2940,24 +3025,25 @@ var file_record_proto_goTypes = []any{
 	(*Hold)(nil),         // 6: kedge.Hold
 	(*Summary)(nil),      // 7: kedge.Summary
 	(*Record)(nil),       // 8: kedge.Record
-	(*Member)(nil),       // 9: kedge.Member
-	(*Notices)(nil),      // 10: kedge.Notices
-	(*Gap)(nil),          // 11: kedge.Gap
-	(*PinnedCall)(nil),   // 12: kedge.PinnedCall
-	(*MissedPin)(nil),    // 13: kedge.MissedPin
-	(*DurableEntry)(nil), // 14: kedge.DurableEntry
-	(*Unfinished)(nil),   // 15: kedge.Unfinished
-	(*PinNote)(nil),      // 16: kedge.PinNote
-	(*Epoch)(nil),        // 17: kedge.Epoch
-	(*Patrol)(nil),       // 18: kedge.Patrol
-	(*Ledger)(nil),       // 19: kedge.Ledger
-	(*Keeping)(nil),      // 20: kedge.Keeping
-	(*Zoning)(nil),       // 21: kedge.Zoning
-	(*UnknownPins)(nil),  // 22: kedge.UnknownPins
-	(*Handover)(nil),     // 23: kedge.Handover
-	(*Lease)(nil),        // 24: kedge.Lease
-	(*Atlas)(nil),        // 25: kedge.Atlas
-	(*Timesheet)(nil),    // 26: kedge.Timesheet
+	(*Replacement)(nil),  // 9: kedge.Replacement
+	(*Member)(nil),       // 10: kedge.Member
+	(*Notices)(nil),      // 11: kedge.Notices
+	(*Gap)(nil),          // 12: kedge.Gap
+	(*PinnedCall)(nil),   // 13: kedge.PinnedCall
+	(*MissedPin)(nil),    // 14: kedge.MissedPin
+	(*DurableEntry)(nil), // 15: kedge.DurableEntry
+	(*Unfinished)(nil),   // 16: kedge.Unfinished
+	(*PinNote)(nil),      // 17: kedge.PinNote
+	(*Epoch)(nil),        // 18: kedge.Epoch
+	(*Patrol)(nil),       // 19: kedge.Patrol
+	(*Ledger)(nil),       // 20: kedge.Ledger
+	(*Keeping)(nil),      // 21: kedge.Keeping
+	(*Zoning)(nil),       // 22: kedge.Zoning
+	(*UnknownPins)(nil),  // 23: kedge.UnknownPins
+	(*Handover)(nil),     // 24: kedge.Handover
+	(*Lease)(nil),        // 25: kedge.Lease
+	(*Atlas)(nil),        // 26: kedge.Atlas
+	(*Timesheet)(nil),    // 27: kedge.Timesheet
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
@@ -2967,43 +3053,44 @@ var file_record_proto_depIdxs = []int32{
 	4,  // 4: kedge.BlowUp.before:type_name -> kedge.Floats
 	1,  // 5: kedge.Record.bundles:type_name -> kedge.Bundle
 	7,  // 6: kedge.Record.summary:type_name -> kedge.Summary
-	17, // 7: kedge.Record.ancestry:type_name -> kedge.Epoch
-	9,  // 8: kedge.Record.joined:type_name -> kedge.Member
-	11, // 9: kedge.Record.gaps:type_name -> kedge.Gap
-	12, // 10: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
-	13, // 11: kedge.Record.missed_pins:type_name -> kedge.MissedPin
+	18, // 7: kedge.Record.ancestry:type_name -> kedge.Epoch
+	10, // 8: kedge.Record.joined:type_name -> kedge.Member
+	12, // 9: kedge.Record.gaps:type_name -> kedge.Gap
+	13, // 10: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
+	14, // 11: kedge.Record.missed_pins:type_name -> kedge.MissedPin
 	3,  // 12: kedge.Record.versions:type_name -> kedge.Versions
-	25, // 13: kedge.Record.atlas:type_name -> kedge.Atlas
+	26, // 13: kedge.Record.atlas:type_name -> kedge.Atlas
 	4,  // 14: kedge.Record.floats:type_name -> kedge.Floats
 	5,  // 15: kedge.Record.blow_ups:type_name -> kedge.BlowUp
 	6,  // 16: kedge.Record.holds:type_name -> kedge.Hold
-	11, // 17: kedge.Notices.gaps:type_name -> kedge.Gap
-	12, // 18: kedge.Notices.pins:type_name -> kedge.PinnedCall
-	13, // 19: kedge.Notices.missed:type_name -> kedge.MissedPin
-	9,  // 20: kedge.Notices.members:type_name -> kedge.Member
-	14, // 21: kedge.Notices.flaws:type_name -> kedge.DurableEntry
-	17, // 22: kedge.Notices.epoch:type_name -> kedge.Epoch
-	9,  // 23: kedge.Ledger.roster:type_name -> kedge.Member
-	14, // 24: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	11, // 25: kedge.Ledger.gaps:type_name -> kedge.Gap
-	12, // 26: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	13, // 27: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
-	15, // 28: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	16, // 29: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	17, // 30: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	11, // 31: kedge.Ledger.recovered:type_name -> kedge.Gap
-	22, // 32: kedge.Ledger.unknown_pins:type_name -> kedge.UnknownPins
-	18, // 33: kedge.Ledger.patrol:type_name -> kedge.Patrol
-	26, // 34: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
-	23, // 35: kedge.Ledger.handover:type_name -> kedge.Handover
-	20, // 36: kedge.Ledger.keeping:type_name -> kedge.Keeping
-	21, // 37: kedge.Keeping.zoning:type_name -> kedge.Zoning
-	26, // 38: kedge.Lease.timesheet:type_name -> kedge.Timesheet
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	9,  // 17: kedge.Record.replacements:type_name -> kedge.Replacement
+	12, // 18: kedge.Notices.gaps:type_name -> kedge.Gap
+	13, // 19: kedge.Notices.pins:type_name -> kedge.PinnedCall
+	14, // 20: kedge.Notices.missed:type_name -> kedge.MissedPin
+	10, // 21: kedge.Notices.members:type_name -> kedge.Member
+	15, // 22: kedge.Notices.flaws:type_name -> kedge.DurableEntry
+	18, // 23: kedge.Notices.epoch:type_name -> kedge.Epoch
+	10, // 24: kedge.Ledger.roster:type_name -> kedge.Member
+	15, // 25: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	12, // 26: kedge.Ledger.gaps:type_name -> kedge.Gap
+	13, // 27: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	14, // 28: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	16, // 29: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	17, // 30: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	18, // 31: kedge.Ledger.epochs:type_name -> kedge.Epoch
+	12, // 32: kedge.Ledger.recovered:type_name -> kedge.Gap
+	23, // 33: kedge.Ledger.unknown_pins:type_name -> kedge.UnknownPins
+	19, // 34: kedge.Ledger.patrol:type_name -> kedge.Patrol
+	27, // 35: kedge.Ledger.timesheet:type_name -> kedge.Timesheet
+	24, // 36: kedge.Ledger.handover:type_name -> kedge.Handover
+	21, // 37: kedge.Ledger.keeping:type_name -> kedge.Keeping
+	22, // 38: kedge.Keeping.zoning:type_name -> kedge.Zoning
+	27, // 39: kedge.Lease.timesheet:type_name -> kedge.Timesheet
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -3020,7 +3107,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -164,6 +164,12 @@ plant keepers-claim-unasked control/epoch/role.go 's/, w.role == heir && w.Hello
 plant halt-after-last-look control/coordinator/commands/halt.go 's/if d.requeuer != "" {/if false {/' TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes
 plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//' TestASuccessorClaimsOnlyOnceTheOldVotersAreDead
 plant guest-claims-without-roster control/epoch/epoch.go 's/moved || w.entry == w.outline/moved/' TestAGuestClaimsOnlyAfterItsOwnReadOfTheRoster
+plant silent-keepers-forgotten control/epoch/role.go 's/ || w.role == stranger && claim.Keeping != nil//' TestAnyAgentTakesSilentKeepersAsDonors
+plant backup-claim-followed control/epoch/epoch.go 's/if w.joined != nil && !catalog/if false \&\& !catalog/' TestAnAgentFollowsNoClaimOnABackup
+plant same-number-same-log control/epoch/epoch.go 's/ || w.stillSince.IsZero() && w.joined != nil//' TestAnAgentFollowsNoClaimOnABackup
+simulation=TestKeepersOutliveARow
+plant bid-judged-by-racks control/coordinator/handover/standby.go 's/placement.PlaceIn(zoning, k)/placement.PlaceIn(nil, k)/; s/zoning := fleet/_ = fleet/'
+plant keepers-draw-their-own-zones control/coordinator/roles/zones.go 's/zoning == nil || !ro.cat.HasDonors()/zoning == nil || true/'
 
 simulation=TestShrinking
 plant leavers-count control/coordinator/copies/copies.go 's/ && len(c.fleet.Keepers.Leavers()) == 0//'
