@@ -58,6 +58,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 |---|---|
 | [Choosing partners](placement.md) | Stands |
 | [Rows of racks](rows.md) | Stands |
+| [Reading a table of racks](reading-tables.md) | Stands |
 | [Repair first](repair-first.md) | Stands |
 | [Sending chunks: streams, chunk size and TLS](transfer.md) | **Partly.** Streams and the cipher have changed: [one-beat](one-beat.md), [wire](wire.md). |
 | [The processor time of a copy between nodes](wire.md) | Stands |
@@ -89,6 +90,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Working in bursts on a full node](bursts.md) | **Partly.** The burst stays. Its ring and early packs went with [compress-first](compress-first.md), and its beats with [one-beat](one-beat.md). |
 | [One beat for the whole job](one-beat.md) | Stands |
 | [One clock for the whole job](one-clock.md) | Stands |
+| [One clock for all leaders of an epoch](the-epochs-clock.md) | Stands |
 | [A burst on all cores, and paced work on one](free-core.md) | Stands |
 | [An idle cluster that a coupled job does not feel](quiet-cluster.md) | Stands |
 | [A hushed agent](a-hushed-agent.md) | Stands |
@@ -167,6 +169,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A test store that speaks S3](a-test-store-that-speaks-s3.md) | Stands |
 | [A limit on a request's silence](silent-requests.md) | Stands |
 | [How many nodes use the store at once](drain-slots.md) | **Partly.** The stripes have gone: [the-stores-rate](the-stores-rate.md). |
+| [How checks share the store with drains and restores](checks-share-the-store.md) | Stands |
 | [A store with several gateways](gateways.md) | Stands |
 | [A cold read from its first seconds](a-cold-read.md) | Stands |
 | [The store's rate, and what a drain costs](the-stores-rate.md) | Stands |
@@ -185,6 +188,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 |---|---|
 | [Relaunching a job](launch.md) | Stands |
 | [Legs, for workflow tools](legs.md) | Stands |
+| [A leg finishes on evidence](leg-evidence.md) | Stands |
 | [Evicting bad nodes by experiment](bad-nodes.md) | Stands |
 | [Going on with fewer nodes](fewer-nodes.md) | Stands |
 | [Ending all that a launch has started](leftovers.md) | Stands |
@@ -206,6 +210,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 |---|---|
 | [Handing the job from one allocation to the next](hand-over.md) | Stands |
 | [Keepers, and an allocation that shrinks](keepers.md) | Stands |
+| [Who holds undrained work](who-holds-undrained-work.md) | Stands |
 | [The launcher's side of a change of allocation](changing-allocation.md) | Stands |
 | [A small job of keepers](small-job-of-keepers.md) | Stands |
 | [A chain of Slurm jobs](chains-in-slurm.md) | **Partly.** A late successor now stays: [several-successors](several-successors.md). |
@@ -267,7 +272,9 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [One notion of a set](one-notion-of-a-set.md) | **Partly.** Listings and labels stand. Slots and pointers went with [one-rule-for-watched-sets](one-rule-for-watched-sets.md). |
 | [Watched sets that are in doubt](sets-in-doubt.md) | **Replaced** by [one-rule-for-watched-sets](one-rule-for-watched-sets.md). |
 | [One rule for watched sets](one-rule-for-watched-sets.md) | **Partly.** A set is now saved later, [committing-a-set-late](committing-a-set-late.md), and a job declares its start, [declaring-a-watched-start](declaring-a-watched-start.md). |
-| [Copying a watched set early, and committing it late](committing-a-set-late.md) | Stands |
+| [Copying a watched set early, and committing it late](committing-a-set-late.md) | **Partly.** A check no longer hastens a set: [no-set-unsaved-in-silence](no-set-unsaved-in-silence.md). |
+| [No check hastens a set, and none goes unsaved in silence](no-set-unsaved-in-silence.md) | Stands |
+| [An output comes back, or the restore fails](an-output-comes-back.md) | Stands |
 | [Built-in checks of restart files](built-in-checks.md) | Stands |
 | [A read does not prove a restart](reads-prove-nothing.md) | Stands |
 | [The start note](start-note.md) | **Partly.** The note now says only who made a change: [the-input-in-the-store](the-input-in-the-store.md). |
@@ -285,6 +292,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 |---|---|
 | [Import, export and the files commands](data.md) | Stands |
 | [An archive is a store](an-archive-is-a-store.md) | Stands |
+| [What an archive knows of its job](archive-history.md) | Stands |
 | [What links one `kedge files` command to the next](restart-directories.md) | **Partly.** A save now names the checkpoint that it follows: [files-after](files-after.md). |
 | [A save names the checkpoint that it follows](files-after.md) | Stands |
 

@@ -1,6 +1,6 @@
 # Agents of 0.5.0 could join a cluster of later ones
 
-Scripts: last-release-meets-new-cluster and new-meets-last-releases-cluster. A model found it while it tried a lead about the library. It was never released.
+Scripts: last-release-meets-new-cluster, new-meets-cluster-of-0.7 and new-meets-last-releases-cluster. A model found it while it tried a lead about the library. It was never released.
 
 **How it showed.** Each release's commands worked on the other's agents.
 

@@ -22,7 +22,7 @@ import (
 type Kind string
 
 // protocol rises with each release that changes what agents or commands exchange, so that no cluster mixes two.
-const protocol = "6"
+const protocol = "7"
 
 // The messages that each kind carries from the end that opened it, and back.
 const (
