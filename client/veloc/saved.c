@@ -182,6 +182,11 @@ static int fetch_others(const char *name, bool afresh) {
   saved_close();
   kedge_info_t info;
   int code = dropin_probe(&info), is_file;
+  /* A probe falls back as it would for a new run. This one has moved on, and would give the other names their older versions. */
+  if (code >= 0 && info.id < dropin.held_id) {
+    dropin_tell("checkpoint %lld, which has the other names' latest versions, is out of reach, so %s cannot be saved now", (long long)dropin.held_id, name);
+    return KEDGE_EUNREACHABLE;
+  }
   if (code != KEDGE_OK) return code;
   if (afresh && info.id <= replaced_id) return KEDGE_NONE;
   struct entries others = {0};
@@ -208,6 +213,7 @@ static int fetch_others(const char *name, bool afresh) {
 bool saved_carry_others(const char *name, bool afresh) {
   if (!job_is_empty && strcmp(carried_for, name)) {
     dropin_wait(KEDGE_SAVED);
+    if (dropin.comm != MPI_COMM_NULL) MPI_Allreduce(MPI_IN_PLACE, &dropin.held_id, 1, MPI_INT64_T, MPI_MAX, dropin.comm);
     int code;
     while ((code = fetch_others(name, afresh)) == KEDGE_ELOST) continue;
     if (!dropin_everywhere(code >= 0)) return false;
