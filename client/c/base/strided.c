@@ -41,9 +41,25 @@ static inline __attribute__((always_inline)) void move_runs(enum direction way, 
     for (; runs--; array += stride, dense += run) kdg_put_zeros(array, dense, run);
 }
 
+/* Gathers elements of one or two bytes that lie in the opposite order, a word at a time. */
+static void gather_reversed(char *array, char *dense, uint64_t run, uint64_t runs) {
+  const uint64_t low_bytes = UINT64_C(0x00ff00ff00ff00ff), in_word = 8 / run;
+  for (uint64_t word; runs >= in_word; runs -= in_word, array -= 8, dense += 8) {
+    memcpy(&word, array + run - 8, 8);
+    word = __builtin_bswap64(word);
+    if (run == 2) word = (word & low_bytes) << 8 | (word >> 8 & low_bytes);
+    memcpy(dense, &word, 8);
+  }
+  move_runs(GATHER, array, -(int64_t)run, dense, run, runs);
+}
+
 static void move_row(enum direction way, char *array, int64_t stride, char *dense, uint64_t run, uint64_t runs) {
-  if (run == 8) move_runs(way, array, stride, dense, 8, runs);
+  if (run <= 2 && way == GATHER_PAST_CACHE) way = GATHER;
+  if (run <= 2 && way == GATHER && stride == -(int64_t)run) gather_reversed(array, dense, run, runs);
+  else if (run == 8) move_runs(way, array, stride, dense, 8, runs);
   else if (run == 4) move_runs(way, array, stride, dense, 4, runs);
+  else if (run == 2) move_runs(way, array, stride, dense, 2, runs);
+  else if (run == 1) move_runs(way, array, stride, dense, 1, runs);
   else move_runs(way, array, stride, dense, run, runs);
 }
 
@@ -70,6 +86,41 @@ static int closest_level(const struct strided *s) {
 
 bool kdg_is_transposed(const struct strided *s) { return closest_level(s); }
 
+/* Transposes a square whose side is one word of elements, by exchanging its corners at each scale. Words are little-endian. */
+static inline __attribute__((always_inline)) void transpose_words(const char *from, int64_t stride, char *to, int64_t spacing, int run) {
+  const int side = 8 / run;
+  uint64_t words[8];
+#pragma GCC unroll 8
+  for (int i = 0; i < side; i++) memcpy(&words[i], from + i * stride, 8);
+#pragma GCC unroll 3
+  for (int half = side / 2; half; half /= 2) {
+    const int bits = 8 * run * half;
+#pragma GCC unroll 8
+    for (int i = 0; i < side; i++) {
+      if (i & half) continue;
+      uint64_t differing = (words[i] >> bits ^ words[i + half]) & UINT64_MAX / ((UINT64_C(1) << bits) + 1);
+      words[i] ^= differing << bits, words[i + half] ^= differing;
+    }
+  }
+#pragma GCC unroll 8
+  for (int i = 0; i < side; i++) memcpy(to + i * spacing, &words[i], 8);
+}
+
+/* For a whole tile of elements of one or two bytes, whose columns have no gaps. */
+static inline __attribute__((always_inline)) void transpose_tile(const char *from, int64_t stride, char *to, int64_t spacing, int run) {
+  for (int row = 0; row < TILE; row += 8 / run)
+    for (int column = 0; column < TILE; column += 8 / run)
+      transpose_words(from + row * run + column * stride, stride, to + row * spacing + column * run, spacing, run);
+}
+
+static void gather_tile(const struct strided *s, int across, char *from, char *to, int64_t spacing, int64_t rows, int64_t columns) {
+  bool by_words = __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__ && rows == TILE && columns == TILE && s->stride[across] == (int64_t)s->run;
+  if (by_words && s->run == 1) transpose_tile(from, s->stride[0], to, spacing, 1);
+  else if (by_words && s->run == 2) transpose_tile(from, s->stride[0], to, spacing, 2);
+  else
+    for (int64_t row = 0; row < rows; row++) move_row(GATHER, from + row * s->stride[across], s->stride[0], to + row * spacing, s->run, (uint64_t)columns);
+}
+
 /* Transposes the planes of the first level and another in square tiles, so that each line of the cache is fetched once. */
 static void gather_tiles(const struct strided *s, int across, char *dense) {
   int64_t spacing[MAX_DIMENSIONS] = {(int64_t)s->run}, columns = s->count[0], rows = s->count[across];
@@ -80,9 +131,8 @@ static void gather_tiles(const struct strided *s, int across, char *dense) {
       if (i != across) from += rest % s->count[i] * s->stride[i], to += rest % s->count[i] * spacing[i], rest /= s->count[i];
     for (int64_t top = 0; top < rows; top += TILE)
       for (int64_t left = 0; left < columns; left += TILE)
-        for (int64_t row = top; row < rows && row < top + TILE; row++)
-          move_row(GATHER, from + row * s->stride[across] + left * s->stride[0], s->stride[0], to + row * spacing[across] + left * spacing[0], s->run,
-                   kdg_min(TILE, (uint64_t)(columns - left)));
+        gather_tile(s, across, from + top * s->stride[across] + left * s->stride[0], to + top * spacing[across] + left * spacing[0], spacing[across],
+                    (int64_t)kdg_min(TILE, (uint64_t)(rows - top)), (int64_t)kdg_min(TILE, (uint64_t)(columns - left)));
   }
 }
 

@@ -75,6 +75,20 @@ def test_the_reader_gives_the_same_values(save):
     assert differences(lambda name: checkpoint[name].value()) == plain_bytes
 
 
+@pytest.mark.parametrize("dtype", ["u1", "i2"])
+def test_turned_views_of_small_elements_keep_their_values(save, connect, dtype):
+    mask = noise(dtype, 3 * 75 * 101).reshape(3, 75, 101)
+    views = {
+        "swapped": mask.transpose(0, 2, 1),
+        "reversed": mask[..., ::-1],
+        "both": mask.transpose(0, 2, 1)[..., ::-1],
+    }
+    save(views)
+    with connect() as k, k.load() as saved:
+        for name, view in views.items():
+            assert np.array_equal(saved[name], view), name
+
+
 def test_values_are_legible_without_the_program(save, tmp_path):
     xarray = pytest.importorskip("xarray")  # only the system's Python has it
     state = {"time": 0.5, "case": "é", "days": np.array(["2030-01-01"], "M8[D]"), "ice": {"n": [1, 2.5], "h": GRID}}
