@@ -113,7 +113,7 @@ func (s *Session) judgeVersion(ctx context.Context, c set, files [][]slice) (obj
 		return changedMeanwhile, nil
 	}
 	s.fixed.candidateAt = slices.Concat(files...)[0].At
-	if against := s.judgeValues(c, s.shapeOf(c.key, files), s.whole); against.why != "" {
+	if against := (values{s}).judgeValues(c, s.shapeOf(c.key, files)); against.why != "" {
 		return against, nil
 	}
 	if s.size() == 0 {

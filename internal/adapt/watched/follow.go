@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -68,7 +67,7 @@ func (s *Session) finish(ctx context.Context) error {
 	return nil
 }
 
-// saveNewest saves the newest set that is finished and whole. With ended, the program has exited with 0.
+// saveNewest saves the newest set that is finished and whole, after any that the rule names. With ended, the program has exited with 0.
 func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 	if s.naming == byRename {
 		return s.saveVersion(ctx, ended)
@@ -83,41 +82,32 @@ func (s *Session) saveNewest(ctx context.Context, ended bool) error {
 		s.ledger.meet(c, present[c.key])
 	}
 	finished := s.finished(sets, ended)
+	for _, c := range finished {
+		s.ledger.entries[c.key].isFinished = true
+	}
 	if err := s.measure(ctx, finished); err != nil {
+		return err
+	} else if err := s.chooser.checkSmaller(ctx, finished); err != nil {
 		return err
 	} else if err := s.settleHeld(ctx, finished); err != nil {
 		return err
 	}
-	// The newest set that is sure is saved at once, and a later one is then copied.
-	unsure := slices.DeleteFunc(slices.Clone(finished), s.isSure)
-	last, err := s.saveOneOf(ctx, slices.DeleteFunc(finished, func(c set) bool { return !s.isSure(c) }))
+	// The sets that are sure are saved at once, and a later one is then copied.
+	unsure := finished
+	if newest := slices.IndexFunc(finished, s.isSure); newest >= 0 {
+		unsure = finished[:newest]
+	}
+	last, err := s.chooser.saveSome(ctx, slices.DeleteFunc(slices.Clone(finished), func(c set) bool { return !s.isSure(c) }))
 	if err == nil && last.kind != outage {
-		_, err = s.saveOneOf(ctx, unsure)
+		_, err = s.chooser.saveSome(ctx, unsure)
 	}
 	if err != nil {
 		return err
 	}
 	s.ledger.noteRemoved(present)
 	s.notePartial(sets, ended)
+	s.chooser.noteOverdue()
 	return nil
-}
-
-// saveOneOf tries finished sets, newest first, until one is saved or held. It returns the last objection.
-func (s *Session) saveOneOf(ctx context.Context, finished []set) (against objection, err error) {
-	for _, c := range finished {
-		if isPast := s.ledger.entries[c.key] == nil; isPast || s.held != nil {
-			break
-		}
-		if c.step = max(s.step, 0) + int64(len(s.ledger.setsBefore(c.key))) + 1; s.naming == byStep {
-			c.step, _ = strconv.ParseInt(c.label, 10, 64) // 18 digits always fit
-		}
-		if against, err = s.save(ctx, c); err != nil || against.why == "" {
-			break
-		} else if s.ledger.object(c.key, against); against.kind == outage {
-			break
-		}
-	}
-	return against, err
 }
 
 // measure notes the shapes of finished sets, until the job has a whole one. A check of their format does not notice a missing file.
@@ -195,7 +185,8 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 	}
 	own := s.shapeOf(c.key, before)
 	if s.isSure(c) {
-		return s.commit(ctx, c, own)
+		s.held = &heldSet{c, own}
+		return s.commitHeld(ctx)
 	}
 	s.holdBack(c, own)
 	return objection{}, nil
@@ -212,15 +203,10 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if err := s.lookElsewhere(ctx); err != nil {
 		return objection{}, err
 	}
-	o := order{Verb: commit, Step: c.step, Label: c.label, Read: s.resumed == readSet, Began: s.began, Foreign: !c.own, Paths: s.packed}
+	o := order{Verb: commit, Step: c.step, Label: c.label, Read: s.resumed == readSet, Began: s.began, Foreign: !c.own, Paths: s.packed, Later: s.later}
 	var loud bool
 	if o.Hold, loud = s.hold(); s.Prune {
-		o.Superseded = slices.Clone(s.prunable)
-		for _, key := range s.ledger.setsBefore(c.key) {
-			if e := s.ledger.entries[key]; e.own {
-				o.Superseded = append(o.Superseded, e.label)
-			}
-		}
+		o.Superseded = s.chooser.superseded(c.key)
 	}
 	if e := s.ledger.entries[c.key]; s.Saving != nil && e != nil && e.isSet {
 		if err := s.Saving(c.step, e.written); err != nil {
@@ -242,6 +228,7 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if s.step, s.whole, s.prunable = c.step, own, nil; c.own {
 		s.prunable = []string{c.label}
 	}
+	s.chooser.sayPassedOver(c)
 	s.ledger.saved(c.key)
 	_, err = s.ask(ctx, func(int) order { return order{Verb: release, Key: c.key, Superseded: o.Superseded} })
 	return objection{}, err

@@ -69,18 +69,20 @@ type order struct {
 	Slices     []slice          // stage: to copy; prepare and publish: one of each file to put back
 	Paths      []string         // sorted. prepare: files that are in place; fill: that are not; observe: restored ones; commit: Packed, of all nodes
 	Moved      []string         // observe: shared names that the first node has moved aside
+	Later      []string         // commit: shared outputs that were made after the set
 	Lengths    map[string]int64 // reinspect: of the outputs in this node's care
 }
 
 type greeting struct {
 	Patterns
-	Run, Store, Socket string
-	Rank, Size         int
-	NodeWait           time.Duration
-	Owner              owner
-	Turn               firststart.Turn
-	Host               string
-	LostNodes          bool
+	Run, Store, Socket     string
+	Rank, Size             int
+	NodeWait               time.Duration
+	Owner                  owner
+	Turn                   firststart.Turn
+	Host                   string
+	LostNodes              bool
+	UsersTurn, AfterFinish bool
 }
 
 // report is a watcher's answer to an order, or else only its news.
@@ -114,6 +116,7 @@ type report struct {
 	Left    []string        // reinspect: the outputs that it has heard leave their names since the set
 	Held    []string        // and those in its care that it had open when they did
 	Packed  []string        // and those that it has heard another process read since the set
+	Later   []string        // and those that it has heard being made since
 	Newest  string          // lookOut: a file
 	Age     time.Duration   // of its last change
 
@@ -131,9 +134,10 @@ type slice struct {
 	Mode       fs.FileMode     `json:"mode"`
 	ModifiedNs int64           `json:"modified_ns"`
 	Holders    *rights.Holders `json:"holders,omitempty"`
-	Marker     bool            `json:"marker,omitempty"` // only --done names it
-	Linked     bool            `json:"linked,omitempty"` // it was reached through a link in the set
-	Filled     int             `json:"filled,omitempty"` // how many variables it has values for, in a format that tells
+	Marker     bool            `json:"marker,omitempty"`  // only --done names it
+	Linked     bool            `json:"linked,omitempty"`  // it was reached through a link in the set
+	Defined    int             `json:"defined,omitempty"` // how many variables it has, in a format that tells
+	Filled     int             `json:"filled,omitempty"`  // and how many it has values for
 	Inode      uint64          `json:"-"`
 	Text       string          `json:"-"` // all that a link holds
 	At         moment          `json:"-"` // of a fixed name
