@@ -308,7 +308,7 @@ static void reject_five(void) {
   restart_file(5, rank != 1);
   int version = VELOC_Restart_test("heat", 4);
   EXPECT(version == (getenv("KEDGE_PAST_DURABLE") ? 4 : VELOC_FAILURE));
-  if (version > 0) EXPECT(restart_file(version, true) == 4);
+  if (version > 0) EXPECT(restart_file(version, true) == (rank ? 4 : 99)); /* the user has edited the first rank's file */
   if (version < 0) FAILS(write_file("latest", 1, true));
   VELOC_Finalize(1);
   EXPECT(read_number(original("latest")) == 5);
