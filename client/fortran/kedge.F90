@@ -168,7 +168,7 @@ contains
     bits = 0
     if (present(flags)) bits = flags
     kedge_setting_up = c_setting_up(k%core, to_c(key), bits, ierr) /= 0
-    call c_fit_stack(k%core, logical(kedge_setting_up, c_bool))
+    call c_fit_stack(c_null_ptr, logical(kedge_setting_up, c_bool))
   end function
 
   ! A unit keeps its own position and length, and so does not notice that a restore has changed its file.
