@@ -194,7 +194,7 @@ func (r *runner) leave(ctx context.Context, result Result, err error) (Result, e
 	ctx, cancel := context.WithTimeout(ctx, placeLimit)
 	defer cancel()
 	tell := func() error {
-		if err == nil && result.Outcome == Finished && !r.isErrand() {
+		if err == nil && result.Outcome == Finished && !r.isErrand() && !result.WentBack() {
 			mark, err := r.mark(ctx)
 			if err == nil {
 				err = r.member.Finish(ctx, mark)
