@@ -93,6 +93,20 @@ func TestAVerifyEndsBesideDrainsAndVouchesOnlyForWhatItHasRead(t *testing.T) {
 	require.GreaterOrEqual(t, answer.Unchecked[len(answer.Unchecked)-1].Step, step-2)
 }
 
+func TestAVerifyTellsOfAFileThatIsWrittenAgainWhileItIsRead(t *testing.T) {
+	s, k := drainedOnce(t)
+	s.c.Command(1, &pb.Command{Verb: pb.Command_VERIFY})
+	s.pass(5 * time.Second)
+	s.ups[0].Report.Damage = []*pb.Damage{{Serial: 1, Bundle: k.Record.Bundles[0].Id}}
+	s.pass(2 * time.Second)
+	rewrite := tasksOfKind(s, pb.Task_DRAIN)[0]
+	s.ups[rewrite.Node.Session()-1].Report.Tasks = []*pb.TaskReport{{Id: rewrite.ID(), Done: true}}
+	s.pass(2 * time.Second)
+	s.finishTasks(succeed)
+	require.Len(t, s.answers[1].Findings, 1)
+	require.True(t, s.answers[1].Findings[0].Mended)
+}
+
 func TestAfterTheLastDrainOnlyWhatIsDurableIsPinned(t *testing.T) {
 	r := &teller{cast: newCast(t), saved: map[int64]*pb.Record{}}
 	r.start("first", "", []string{"a", "b"})

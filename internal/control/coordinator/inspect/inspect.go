@@ -2,6 +2,8 @@
 package inspect
 
 import (
+	"time"
+
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
@@ -22,6 +24,7 @@ type Inspector struct {
 	open     []*Verification                  // those that somebody waits for
 	mendings map[*storejob.Mend]*Verification // that wait for them
 	searches map[uint64]*search               // the latest, by checkpoint
+	searched time.Time                        // when one last got on with a node's copy
 }
 
 // New returns the Inspector of a new leader.

@@ -20,7 +20,7 @@ type search struct {
 func (s *search) over() bool { return len(s.queue) == 0 && s.running == 0 }
 
 // Reconsidering reports whether a round that was asked for at the given time
-// should wait, because a checkpoint newer than its choice may be whole again.
+// should wait, because a checkpoint newer than its choice may be whole again. It waits while the search moves.
 func (in *Inspector) Reconsidering(asked time.Time) bool {
 	var newer []*pb.Checkpoint
 	for _, k := range slices.Backward(in.cat.Checkpoints) {
@@ -35,7 +35,13 @@ func (in *Inspector) Reconsidering(asked time.Time) bool {
 		return t.Kind == pb.Task_DRAIN && !t.Ended() && slices.Contains(newer, t.Checkpoint) && catalog.IsBad(t.Checkpoint, t.Position)
 	}
 	busy := in.Searching(newer, asked) || len(newer) > 0 && slices.ContainsFunc(in.tasks.All(), mends)
-	return busy && in.term.Since(asked) < in.term.RestoreWait()
+	for _, t := range in.tasks.All() {
+		if t.Kind == pb.Task_CHECK && t.Done() > 0 && t.Moved().After(in.searched) && slices.Contains(newer, t.Checkpoint) {
+			in.searched = t.Moved()
+		}
+	}
+	// One node's file may take far longer to read than nodes take to return.
+	return busy && min(in.term.Still(in.tasks.Upkeep(), asked), in.term.Since(in.searched)) < in.term.RestoreWait()
 }
 
 // Searching has each of the checkpoints searched for once since the given time, and reports whether that goes on.

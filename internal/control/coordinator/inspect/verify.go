@@ -26,7 +26,7 @@ type check struct {
 type Verification struct {
 	queue            []check
 	running          int
-	reading          map[*tasks.Task]bool // the checks among those
+	reading          map[*tasks.Task]bool // the checks among those, and whether the store's file has been marked bad during each
 	inStore          int                  // the checks among those that have a slot
 	yields           bool                 // its checks do; see tasks.Task
 	begun            map[uint64]bool      // the checkpoints of which it has begun to read a file in the store
@@ -144,8 +144,9 @@ func (in *Inspector) creditMend(at copies.Place) {
 	}
 }
 
-// StepChecks gives the open verifications the first claim to half of the checks' slots, so that neither drains nor read-backs starve them.
+// StepChecks gives searches the first claim to the slots, and then the open verifications to half of the checks' share, so that neither drains nor read-backs starve them.
 func (in *Inspector) StepChecks() {
+	in.StepSearches()
 	for _, v := range in.open {
 		v.queue = slices.DeleteFunc(v.queue, func(k check) bool { return k.node == nil && 2*v.inStore < in.tasks.CheckShare() && in.startCheck(v, k) })
 	}
@@ -154,6 +155,9 @@ func (in *Inspector) StepChecks() {
 // Step reports whether v is over.
 func (in *Inspector) Step(v *Verification) bool {
 	v.queue = slices.DeleteFunc(v.queue, func(k check) bool { return in.startCheck(v, k) })
+	for t := range v.reading {
+		v.reading[t] = v.reading[t] || catalog.IsBad(t.Checkpoint, t.Position)
+	}
 	unmended := false
 	for f := range v.damaged {
 		k := in.cat.Find(f.Id)
@@ -231,7 +235,9 @@ func (in *Inspector) startCheck(v *Verification, k check) bool {
 		return false
 	}
 	v.count(t, 1)
+	wasBad := catalog.IsBad(k.checkpoint, k.position)
 	t.Finish = func(report *pb.TaskReport) {
+		seenBad := v.reading[t]
 		v.count(t, -1)
 		v.bytesDone += b.Bytes
 		switch {
@@ -244,6 +250,11 @@ func (in *Inspector) startCheck(v *Verification, k check) bool {
 			v.queue, v.bytesDone = slices.Insert(v.queue, 0, k), v.bytesDone-b.Bytes
 			return
 		case report != nil && report.Error == "":
+			// The reader tells of damage at once, and tries again. The file may have been written anew by then.
+			if k.node == nil && seenBad && !wasBad {
+				finding.Detail, finding.Mended = "it did not verify at first", true
+				v.findings = append(v.findings, finding)
+			}
 			in.copies.NoteVerified(k.checkpoint, k.position, k.node != nil)
 			return
 		case k.node == nil && (!k.second || report != nil && in.hasUntriedDomain(v, t.Node)) && !report.GetCorrupt() && len(in.fleet.Live()) > 1:
@@ -305,7 +316,7 @@ func (v *Verification) count(t *tasks.Task, change int) {
 	if v.running += change; t.Kind == pb.Task_CHECK_STORE {
 		v.inStore, v.begun[t.Checkpoint.Record.Id] = v.inStore+change, true
 	}
-	if v.reading[t] = true; change < 0 {
+	if v.reading[t] = false; change < 0 {
 		delete(v.reading, t)
 	}
 }
