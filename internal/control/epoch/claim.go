@@ -234,16 +234,18 @@ func together(st store.Store, reads ...func() error) error {
 	return store.Each(st, len(reads), func(i int) error { return reads[i]() })
 }
 
-// readAll reads a few things at a time, and passes them to take in order. It calls beat, if set, after each full batch.
+// readAll reads a few things at a time, and passes them to take in order. It calls beat, if set, after each full batch, and during a slow one.
 func readAll[K, V any](ctx context.Context, st store.Store, keys []K, beat func(context.Context) error, read func(context.Context, K) (V, error), take func(K, V)) error {
 	for batch := range slices.Chunk(keys, manifestsPerBeat) {
 		values := make([]V, len(batch))
+		stop := keepBeating(ctx, st, beat)
 		err := store.Each(st, len(batch), func(i int) error {
 			return briefly(ctx, func(ctx context.Context) (err error) {
 				values[i], err = read(ctx, batch[i])
 				return err
 			})
 		})
+		stop()
 		if err == nil && beat != nil && len(batch) == manifestsPerBeat {
 			err = briefly(ctx, beat)
 		}

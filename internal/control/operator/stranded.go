@@ -14,7 +14,11 @@ func Stranded(status *pb.Status, last uint64) error {
 	code := errcode.Unreachable
 	for _, c := range status.GetCheckpoints() {
 		if c.Owed && c.Id < last && (c.BundlesUnreachable > 0 || c.State == pb.StateLost) {
-			names = append(names, fmt.Sprintf("%d (step %d)", c.Id, c.Step))
+			name := fmt.Sprintf("%d (step %d)", c.Id, c.Step)
+			if c.Size == 0 {
+				name = fmt.Sprintf("%d (whose manifest is unread)", c.Id)
+			}
+			names = append(names, name)
 			if c.State == pb.StateLost && c.StoredBytes > 0 {
 				code = errcode.Lost
 			}

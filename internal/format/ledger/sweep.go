@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
@@ -40,20 +41,25 @@ func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uin
 		if inUse[d.Dir] || d.Number > lastDrain {
 			continue
 		}
-		names, err := st.List(ctx, d.Dir)
+		var names []string
+		remove := func(ctx context.Context) error { return removeDrain(ctx, st, d.Dir, names) }
+		err := failed.unlessHung(ctx, d.Dir, func(ctx context.Context) (err error) {
+			names, err = st.List(ctx, d.Dir)
+			return err
+		})
 		switch {
 		case err != nil:
 		case d.ID <= stored.ResetAt && stored.ResetAt >= BaseID(stored.Epoch), !slices.ContainsFunc(names, manifestName.MatchString):
-			err = removeDrain(ctx, st, d.Dir, names)
+			err = failed.unlessHung(ctx, d.Dir, remove)
 		case !slices.Contains(stored.Tombstones, d.Dir):
 		case d.ID < stored.Floor && d.ID > whole(d.Dir):
 			err = errNoSuccessor
 		default:
-			err = removeDrain(ctx, st, d.Dir, names)
+			err = failed.unlessHung(ctx, d.Dir, remove)
 		}
 		failed.note(d.Dir, err)
 	}
-	if failed.first == nil || ctx.Err() != nil {
+	if failed.first == nil || ctx.Err() != nil && len(failed.Hung) == 0 {
 		return failed.first
 	}
 	return failed
@@ -101,7 +107,22 @@ func AllEnd(ctx context.Context, st store.Store, dir string, record *pb.Record) 
 // Undeleted is the error of a sweep that has done all its work, except in Dirs.
 type Undeleted struct {
 	Dirs  []string
+	Hung  []string // those of them in which a call gave no answer
 	first error
+}
+
+// sweepPatience is how long a directory may give no answer before the sweep goes on to the next.
+const sweepPatience = 10 * time.Second
+
+func (u *Undeleted) unlessHung(ctx context.Context, dir string, work func(context.Context) error) error {
+	limited, cancel := store.WhileMoving(ctx, sweepPatience)
+	defer cancel()
+	err := work(limited)
+	if err != nil && limited.Err() != nil && ctx.Err() == nil {
+		u.Hung = append(u.Hung, dir)
+		return fmt.Errorf("it gives no answer: %w", err)
+	}
+	return err
 }
 
 func (u *Undeleted) note(dir string, err error) {

@@ -2,12 +2,14 @@ package tasks
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"time"
 
 	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/restore"
 )
 
@@ -31,7 +33,8 @@ func (t *task) fetch(ctx context.Context) (err error) {
 	if h := held.Get(x.ID); h != nil && h.Own != nil {
 		h.Own.Wait(ctx)
 	}
-	if h := held.Get(x.ID); h != nil {
+	old := held.Get(x.ID)
+	if h := old; h != nil {
 		if r.CheckBuffers(ctx) != nil {
 			held.Pool.Forget(x.ID)
 		}
@@ -59,7 +62,26 @@ func (t *task) fetch(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return in.Seal(ctx, x)
+	if err := in.Seal(ctx, x); err != nil || old == nil || old.File == nil {
+		return err
+	}
+	return t.readBack(ctx, held.Get(x.ID))
+}
+
+// readBack verifies the copy that has replaced a damaged file, since the disk may have done the damage as it wrote.
+// Its error is never bundle.ErrCorrupt, which would tell the leader that no good copy is left anywhere.
+func (t *task) readBack(ctx context.Context, h *holdings.Holding) error {
+	if h == nil || h.File == nil {
+		return nil
+	}
+	err := t.reader.CheckHeld(ctx, h)
+	if err == nil || errors.Is(err, bundle.ErrCorrupt) {
+		t.set.held.Disk.NoteReadBack(err == nil)
+	}
+	if err != nil {
+		return errors.New("the new copy does not verify either: " + err.Error())
+	}
+	return nil
 }
 
 // yieldWhileStalled keeps a fetch that waits for its disk from holding a turn at the store, which other nodes may need.

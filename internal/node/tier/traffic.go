@@ -30,6 +30,8 @@ const (
 
 // traffic is what a disk has been asked to do, and has not done yet.
 type traffic struct {
+	falsified error // see NoteReadBack
+
 	mu       sync.Mutex
 	calls    []*call // oldest first
 	filling  int     // rooms that wait for a chunk's bytes
@@ -170,10 +172,21 @@ func (d *Disk) Trouble() error {
 	t := &d.traffic
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if time.Since(t.troubled) > troubleLife {
-		return nil
+	if t.falsified != nil || time.Since(t.troubled) > troubleLife {
+		return t.falsified
 	}
 	return t.trouble
+}
+
+// NoteReadBack takes in whether a file that was just written has verified. A disk that confirms
+// wrong bytes syncs them in good time too, so only a later read-back can clear it.
+func (d *Disk) NoteReadBack(good bool) {
+	t := &d.traffic
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.falsified = nil; !good {
+		t.falsified = fmt.Errorf("the disk under %s gives back other bytes than it was given", d.root)
+	}
 }
 
 // noteResult takes in how a file, begun at that time, has ended.

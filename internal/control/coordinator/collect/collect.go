@@ -65,6 +65,7 @@ func New(
 	}
 	co.collected, co.strays, co.sweepDue = map[call]bool{}, map[string]time.Time{}, true
 	co.expired, co.callsMade, co.begunHere = map[uint64]bool{}, map[string]uint64{}, map[string]bool{}
+	co.hung = map[string]hang{}
 	co.gate = gate{co, map[uint64]*departure{}, map[uint64]*departure{}, map[uint64]bool{}}
 	co.term.ForEachRun(func() { co.roomState = roomState{shed: map[uint64]bool{}, trusted: map[uint64]bool{}} })
 	return co

@@ -15,9 +15,16 @@ import (
 type sweepState struct {
 	sweeping, sweepDue bool
 	swept              time.Time
-	undeleted          []string // as of the last sweep
-	unswept            int      // collected checkpoints whose files may still be in the store
-	inHand             int      // those of them that the running sweep deletes
+	undeleted          []string        // as of the last sweep
+	unswept            int             // collected checkpoints whose files may still be in the store
+	inHand             int             // those of them that the running sweep deletes
+	hung               map[string]hang // by directory
+}
+
+// hang is a directory in which a sweep got no answer. Each try costs the sweep time, and may leave a thread behind, so the rests double.
+type hang struct {
+	last time.Time
+	rest time.Duration
 }
 
 // StepSweep deletes from the store what its log has given up, if that is due.
@@ -30,6 +37,11 @@ func (co *Collector) StepSweep() {
 		sweep := leave.sweep()
 		if co.cat.Flushed(co.cat.Version) {
 			sweep.Tombstoned = co.unswept
+		}
+		for dir, h := range co.hung {
+			if co.term.Since(h.last) < h.rest {
+				sweep.InUse[dir] = true
+			}
 		}
 		co.inHand = sweep.Tombstoned
 		co.term.AskStore(sweep)
@@ -47,6 +59,9 @@ func (co *Collector) NoteSwept(job *storejob.Sweep, err error) bool {
 	var undeleted []string
 	if some, ok := errors.AsType[*ledger.Undeleted](err); ok {
 		undeleted, err = some.Dirs, nil
+		for _, dir := range some.Hung {
+			co.hung[dir] = hang{co.term.Now(), max(timing.Sweep, 2*co.hung[dir].rest)}
+		}
 		if !slices.Equal(undeleted, co.undeleted) {
 			co.term.Event(&pb.Event{Kind: "undeleted", Detail: some.Error()})
 		}
@@ -55,10 +70,13 @@ func (co *Collector) NoteSwept(job *storejob.Sweep, err error) bool {
 	co.sweeping, co.sweepDue, co.unswept, co.undeleted = false, co.sweepDue || err != nil, co.unswept-job.Tombstoned, undeleted
 	co.inHand = 0
 	gone := slices.DeleteFunc(slices.Clone(job.Stored.Tombstones), func(dir string) bool {
-		return !slices.Contains(co.cat.Next.Tombstones, dir) || slices.Contains(undeleted, dir)
+		return !slices.Contains(co.cat.Next.Tombstones, dir) || slices.Contains(undeleted, dir) || job.InUse[dir] && co.hung[dir] != hang{}
 	})
 	if err != nil || len(gone) == 0 {
 		return false
+	}
+	for _, dir := range gone {
+		delete(co.hung, dir)
 	}
 	co.term.Log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Swept_{Swept: &pb.Upkeep_Swept{Dirs: gone}}}))
 	return true

@@ -46,7 +46,7 @@ func (d *Desk) drain(r *request) poll {
 		stranded, coming := d.strandedPins(pins, asked)
 		var err error
 		switch fate := d.fateOf(newest, asked); {
-		case coming || fate == storeAwaits || slices.ContainsFunc(d.cat.Checkpoints, d.mending) || d.attempts.MissesUntold() || slices.ContainsFunc(owed, func(id uint64) bool { return d.onItsWay(id, asked) }):
+		case coming || fate == storeAwaits || d.mendsMonths(asked) || d.attempts.MissesUntold() || slices.ContainsFunc(owed, func(id uint64) bool { return d.onItsWay(id, asked) }):
 			return nil
 		case len(stranded) > 0:
 			err = errcode.New(errcode.Lost, "pinned checkpoints %v are not in the store, and no whole copy of them is in reach; "+
@@ -137,9 +137,18 @@ func (d *Desk) onItsWay(id uint64, asked time.Time) bool {
 	return k.InStore() && !k.Durable() || d.cat.Drainable(k) && (d.copies.Whole(k) || awaited) && slices.Contains(d.cat.Policy().Owed(d.copies.Whole), id)
 }
 
-// mending reports whether k is as precious as a pin, and the nodes can write again what the store has lost of it.
-func (d *Desk) mending(k *pb.Checkpoint) bool {
-	return k.Durable() && !k.Lost() && len(k.Health.Bad) > 0 && d.copies.Whole(k) && d.collector.ReadsBack(k.Record.Id)
+// mendsMonths reports whether a checkpoint that the rule names by its step is being written again, or searched for as a lost pin is.
+func (d *Desk) mendsMonths(asked time.Time) (busy bool) {
+	for _, k := range d.cat.Checkpoints {
+		switch {
+		case !k.Lost() && len(k.Health.Bad) == 0:
+		case d.copies.Whole(k):
+			busy = busy || k.Durable() && d.collector.ReadsBack(k.Record.Id)
+		case d.reporter.Info(k).GetOwed():
+			busy = d.inspector.Searching([]*pb.Checkpoint{k}, asked) || busy
+		}
+	}
+	return busy
 }
 
 // strandedPins returns those of pins that cannot reach the store, and whether any other has yet to.

@@ -35,7 +35,7 @@ func (h *Handover) stepDonors() {
 	if h.mayGoBack() || h.cat.Cession != nil || h.dependence() != "" {
 		h.proofs.Close()
 		return
-	} else if !h.proofs.Hold(h.collector.Pinned) {
+	} else if !h.proofs.Hold(h.collector.ReadsBack) {
 		return
 	}
 	h.proofs.Close()

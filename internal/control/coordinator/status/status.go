@@ -87,7 +87,7 @@ func (rp *Reporter) outlived(k *pb.Checkpoint, info *pb.CheckpointInfo) bool {
 			newer++
 		}
 	}
-	return newer >= rp.fleet.Keep()
+	return newer >= rp.attempts.Keep()
 }
 
 // Info describes k, or returns nil if it is not reportable.
