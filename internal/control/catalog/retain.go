@@ -108,6 +108,15 @@ func (r Retention) NamesByStep(id uint64) bool {
 // Misses reports whether a checkpoint that the rule names by its step is lost, and has not been given up.
 func (r Retention) Misses(id uint64) bool { return slices.Contains(r.lost, id) }
 
+// Saves returns how many saved checkpoints stay, if the agents ask for so many. Fewer than the store log has count only once the job
+// has made a call in this epoch, or is making one. Until then the agents may be there for an operator's command, without the job's flags.
+func (c Policy) Saves(asked int, calling bool) int {
+	if calling || c.Totals.Saved > 0 || len(c.Totals.Skips) > 0 {
+		return asked
+	}
+	return max(asked, int(c.Next.Keep))
+}
+
 // LoggedRule returns what a later epoch could find to be the rule. A shorter one frees nothing until the store log has it.
 func (c Policy) LoggedRule() retention.Rule {
 	return retention.Stored(c.Stored.KeepRule).Union(retention.Stored(c.Pending.GetKeepRule()))

@@ -31,15 +31,6 @@ func (at *Attempts) followRoom(a *Attempt, room Room) {
 	}
 }
 
-// Keep returns how many saved checkpoints stay. Agents that ask for fewer than the store log has get their way only
-// once the job has made a call in their epoch. Until then they may be there for an operator's command, with no word of the job's flags.
-func (at *Attempts) Keep() int {
-	if totals := at.cat.Totals; totals.Saved == 0 && len(totals.Skips) == 0 && len(at.attempts) == 0 {
-		return max(at.fleet.Keep(), int(at.cat.Next.Keep))
-	}
-	return at.fleet.Keep()
-}
-
 // RoomBeat is for pb.RunOrders.
 func (at *Attempts) RoomBeat() int64 { return at.roomBeat }
 

@@ -31,9 +31,9 @@ func (co *Collector) extendRule() {
 	if !co.fleet.Gathered() {
 		return
 	}
-	rule := co.rule()
-	if int(co.cat.Next.Keep) != co.attempts.Keep() || !co.cat.Rule().Covers(rule) {
-		co.term.Log(catalog.Keeping(co.attempts.Keep(), rule))
+	rule, saves := co.rule(), co.cat.Policy().Saves(co.fleet.Keep(), len(co.attempts.Open()) > 0)
+	if int(co.cat.Next.Keep) != saves || !co.cat.Rule().Covers(rule) {
+		co.term.Log(catalog.Keeping(saves, rule))
 	}
 	if !co.toldLonger && !co.fleet.AskedRule().Covers(rule) {
 		co.toldLonger = true
@@ -43,7 +43,8 @@ func (co *Collector) extendRule() {
 
 func (co *Collector) retention(verifying []uint64) catalog.Retention {
 	policy := co.cat.Policy()
-	limits := catalog.Limits{Saved: co.attempts.Keep(), Durable: co.rule().Union(policy.LoggedRule()), Pins: policy.PinsInDoubt(), Tight: co.tight, Verifying: verifying}
+	saves := policy.Saves(co.fleet.Keep(), len(co.attempts.Open()) > 0)
+	limits := catalog.Limits{Saved: saves, Durable: co.rule().Union(policy.LoggedRule()), Pins: policy.PinsInDoubt(), Tight: co.tight, Verifying: verifying}
 	return policy.Retained(limits, func(k *pb.Checkpoint) bool {
 		return co.copies.Whole(k) && !co.cat.Withheld(k.Record.Id) && (k.Durable() || co.confirmer.Recorded(k))
 	})

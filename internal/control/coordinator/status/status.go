@@ -87,7 +87,7 @@ func (rp *Reporter) outlived(k *pb.Checkpoint, info *pb.CheckpointInfo) bool {
 			newer++
 		}
 	}
-	return newer >= rp.attempts.Keep()
+	return newer >= rp.cat.Policy().Saves(rp.fleet.Keep(), false)
 }
 
 // Info describes k, or returns nil if it is not reportable.
