@@ -177,7 +177,7 @@ plant shrunk-with-voters-outside control/coordinator/keepers/shrink.go 's/ || !k
 plant shrunk-ahead-of-log control/coordinator/keepers/shrink.go 's/ && ke.cat.Flushed(ke.cat.Keepers.Released)//'
 plant kept-left-behind control/coordinator/keepers/keepers.go 's/slices.Concat(bound, others, /slices.Concat(bound, others[:0], /'
 plant keepers-lopsided control/placement/shelve.go 's/2\*inZone/0*inZone/'
-plant keepers-in-one-row control/coordinator/roles/zones.go 's/zones = ro.cat.Keepers.Zones/_ = zones/'
+plant keepers-in-one-row control/coordinator/roles/zones.go 's/return ro.cat.Keepers.Zones, true/return nil, true/'
 
 packages=(./internal/lab/sim)
 plant cachers-untold control/coordinator/copies/copies.go 's/range c.Caches.Of(b) {/range c.Caches.Of(b)[:0] {/' TestAThirdOfTheNodesAreLostAndOnlyTheirShareIsReadFromTheStore
