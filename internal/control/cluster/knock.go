@@ -19,10 +19,10 @@ import (
 
 const longestDatagram = 4096
 
-// seal returns the code that shows a datagram to be from a holder of the store's key.
+// seal returns the code that shows a datagram to be from a holder of the store's key, and about this store and no copy of it.
 func seal(config *tls.Config, body []byte) []byte {
 	mac := hmac.New(sha256.New, config.Certificates[0].PrivateKey.(ed25519.PrivateKey).Seed())
-	mac.Write([]byte("kedge replaced\x00"))
+	mac.Write([]byte("kedge replaced\x00" + config.ServerName + "\x00"))
 	mac.Write(body)
 	return mac.Sum(nil)
 }
