@@ -139,14 +139,14 @@ func WrittenUnixMs(s *pb.Status, k *pb.CheckpointInfo) int64 {
 }
 
 // risk is the cost of going back to k. The time between runs, which can be days
-// in a queue, is not work.
+// in a queue, is not work, and neither is a restore.
 func (m *Summary) risk(s *pb.Status, newest, k *pb.CheckpointInfo) Risk {
 	taken := cmp.Or(WrittenUnixMs(s, k), s.Totals.GetSinceUnixMs(), WrittenUnixMs(s, newest), s.NowUnixMs)
 	work := max(0, WrittenUnixMs(s, newest)-taken)
-	if m.Running {
+	if m.Running && s.Run.Restoring == nil {
 		restored := first(s.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == s.Run.RestoredId })
 		work = max(0, s.NowUnixMs-taken)
-		if started := s.Run.StartedUnixMs; taken < started {
+		if started := max(s.Run.StartedUnixMs, s.Run.RestoredUnixMs); taken < started {
 			base := WrittenUnixMs(s, restored)
 			if restored == nil && s.Run.RestoredId > k.GetId() {
 				base = started // it has been collected, so this is the bound
@@ -162,7 +162,7 @@ func (m *Summary) risk(s *pb.Status, newest, k *pb.CheckpointInfo) Risk {
 		r.Text = "everything: no checkpoint is sure to be left"
 	case !m.Running && (s.Waiting != "" || anyNewerOutOfReach(s, newest)):
 		r.Text = fmt.Sprintf("unknown: step %d is safe, but absent nodes may hold newer ones", k.Step)
-	case k == newest && !m.Running:
+	case k == newest && (!m.Running || s.Run.Restoring != nil):
 		r.Text = fmt.Sprintf("nothing that was saved: step %d is safe", k.Step)
 	default:
 		r.Text = fmt.Sprintf("%s of work, back to step %d", Span(work), k.Step)

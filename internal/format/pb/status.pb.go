@@ -1573,6 +1573,8 @@ type RunStatus struct {
 	Progress       int64                  `protobuf:"varint,41,opt,name=progress,proto3" json:"progress,omitempty"`                                     // changes as the bytes of its saves and restores move
 	SavesSinceStop uint32                 `protobuf:"varint,42,opt,name=saves_since_stop,json=savesSinceStop,proto3" json:"saves_since_stop,omitempty"` // as in RunReport, and the fewest that a node with ranks has seen
 	Newer          *Newer                 `protobuf:"bytes,210,opt,name=newer,proto3" json:"newer,omitempty"`
+	Restoring      *Restoring             `protobuf:"bytes,830,opt,name=restoring,proto3" json:"restoring,omitempty"`                                    // set while its ranks get the state that they begin from
+	RestoredUnixMs int64                  `protobuf:"varint,831,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"` // when they had it; 0 if that is not known
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1733,6 +1735,81 @@ func (x *RunStatus) GetNewer() *Newer {
 	return nil
 }
 
+func (x *RunStatus) GetRestoring() *Restoring {
+	if x != nil {
+		return x.Restoring
+	}
+	return nil
+}
+
+func (x *RunStatus) GetRestoredUnixMs() int64 {
+	if x != nil {
+		return x.RestoredUnixMs
+	}
+	return 0
+}
+
+// Restoring is how far a run's first restore has come.
+type Restoring struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          int64                  `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	BytesDone     int64                  `protobuf:"varint,2,opt,name=bytes_done,json=bytesDone,proto3" json:"bytes_done,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restoring) Reset() {
+	*x = Restoring{}
+	mi := &file_status_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoring) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoring) ProtoMessage() {}
+
+func (x *Restoring) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoring.ProtoReflect.Descriptor instead.
+func (*Restoring) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Restoring) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Restoring) GetBytesDone() int64 {
+	if x != nil {
+		return x.BytesDone
+	}
+	return 0
+}
+
+func (x *Restoring) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Newer is a checkpoint that has come back while the run restores an older one. Only another launch can take it.
 type Newer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1747,7 +1824,7 @@ type Newer struct {
 
 func (x *Newer) Reset() {
 	*x = Newer{}
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1836,7 @@ func (x *Newer) String() string {
 func (*Newer) ProtoMessage() {}
 
 func (x *Newer) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[11]
+	mi := &file_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1849,7 @@ func (x *Newer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Newer.ProtoReflect.Descriptor instead.
 func (*Newer) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{11}
+	return file_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Newer) GetId() uint64 {
@@ -1829,7 +1906,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1918,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[12]
+	mi := &file_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1931,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{12}
+	return file_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainStatus) GetId() uint64 {
@@ -1951,7 +2028,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_status_proto_msgTypes[13]
+	mi := &file_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2040,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[13]
+	mi := &file_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2053,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{13}
+	return file_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Totals) GetSinceUnixMs() int64 {
@@ -2060,7 +2137,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[14]
+	mi := &file_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2149,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[14]
+	mi := &file_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2162,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{14}
+	return file_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Event) GetSerial() uint64 {
@@ -2386,7 +2463,7 @@ const file_status_proto_rawDesc = "" +
 	"\x04LOST\x10\x00\x12\n" +
 	"\n" +
 	"\x06MISSED\x10\x01\x12\v\n" +
-	"\aAWAITED\x10\x02\"\x8f\x04\n" +
+	"\aAWAITED\x10\x02\"\xeb\x04\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -2409,7 +2486,14 @@ const file_status_proto_rawDesc = "" +
 	"\awaiting\x18( \x01(\bR\awaiting\x12\x1a\n" +
 	"\bprogress\x18) \x01(\x03R\bprogress\x12(\n" +
 	"\x10saves_since_stop\x18* \x01(\rR\x0esavesSinceStop\x12#\n" +
-	"\x05newer\x18\xd2\x01 \x01(\v2\f.kedge.NewerR\x05newer\"\x84\x01\n" +
+	"\x05newer\x18\xd2\x01 \x01(\v2\f.kedge.NewerR\x05newer\x12/\n" +
+	"\trestoring\x18\xbe\x06 \x01(\v2\x10.kedge.RestoringR\trestoring\x12)\n" +
+	"\x10restored_unix_ms\x18\xbf\x06 \x01(\x03R\x0erestoredUnixMs\"T\n" +
+	"\tRestoring\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\x03R\x04step\x12\x1d\n" +
+	"\n" +
+	"bytes_done\x18\x02 \x01(\x03R\tbytesDone\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x84\x01\n" +
 	"\x05Newer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x17\n" +
@@ -2478,7 +2562,7 @@ func file_status_proto_rawDescGZIP() []byte {
 }
 
 var file_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_status_proto_goTypes = []any{
 	(NodeStatus_Verdict)(0), // 0: kedge.NodeStatus.Verdict
 	(*Status)(nil),          // 1: kedge.Status
@@ -2492,69 +2576,71 @@ var file_status_proto_goTypes = []any{
 	(*Survival)(nil),        // 9: kedge.Survival
 	(*NodeStatus)(nil),      // 10: kedge.NodeStatus
 	(*RunStatus)(nil),       // 11: kedge.RunStatus
-	(*Newer)(nil),           // 12: kedge.Newer
-	(*DrainStatus)(nil),     // 13: kedge.DrainStatus
-	(*Totals)(nil),          // 14: kedge.Totals
-	(*Event)(nil),           // 15: kedge.Event
-	nil,                     // 16: kedge.Totals.SkipsEntry
-	(*CheckpointInfo)(nil),  // 17: kedge.CheckpointInfo
-	(*Settings)(nil),        // 18: kedge.Settings
-	(*MissedPin)(nil),       // 19: kedge.MissedPin
-	(*LastCall)(nil),        // 20: kedge.LastCall
-	(*Timesheet)(nil),       // 21: kedge.Timesheet
-	(*Blame)(nil),           // 22: kedge.Blame
-	(*Hello)(nil),           // 23: kedge.Hello
-	(*Outcome)(nil),         // 24: kedge.Outcome
-	(*Usage)(nil),           // 25: kedge.Usage
-	(*Span)(nil),            // 26: kedge.Span
-	(*ModeCount)(nil),       // 27: kedge.ModeCount
-	(*Misfit)(nil),          // 28: kedge.Misfit
-	(*Signals)(nil),         // 29: kedge.Signals
-	(*Endings)(nil),         // 30: kedge.Endings
-	(*Exam)(nil),            // 31: kedge.Exam
-	(*TierBytes)(nil),       // 32: kedge.TierBytes
+	(*Restoring)(nil),       // 12: kedge.Restoring
+	(*Newer)(nil),           // 13: kedge.Newer
+	(*DrainStatus)(nil),     // 14: kedge.DrainStatus
+	(*Totals)(nil),          // 15: kedge.Totals
+	(*Event)(nil),           // 16: kedge.Event
+	nil,                     // 17: kedge.Totals.SkipsEntry
+	(*CheckpointInfo)(nil),  // 18: kedge.CheckpointInfo
+	(*Settings)(nil),        // 19: kedge.Settings
+	(*MissedPin)(nil),       // 20: kedge.MissedPin
+	(*LastCall)(nil),        // 21: kedge.LastCall
+	(*Timesheet)(nil),       // 22: kedge.Timesheet
+	(*Blame)(nil),           // 23: kedge.Blame
+	(*Hello)(nil),           // 24: kedge.Hello
+	(*Outcome)(nil),         // 25: kedge.Outcome
+	(*Usage)(nil),           // 26: kedge.Usage
+	(*Span)(nil),            // 27: kedge.Span
+	(*ModeCount)(nil),       // 28: kedge.ModeCount
+	(*Misfit)(nil),          // 29: kedge.Misfit
+	(*Signals)(nil),         // 30: kedge.Signals
+	(*Endings)(nil),         // 31: kedge.Endings
+	(*Exam)(nil),            // 32: kedge.Exam
+	(*TierBytes)(nil),       // 33: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
 	10, // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
-	17, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
+	18, // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
 	11, // 2: kedge.Status.run:type_name -> kedge.RunStatus
-	13, // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
-	14, // 4: kedge.Status.totals:type_name -> kedge.Totals
-	15, // 5: kedge.Status.events:type_name -> kedge.Event
-	18, // 6: kedge.Status.settings:type_name -> kedge.Settings
+	14, // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
+	15, // 4: kedge.Status.totals:type_name -> kedge.Totals
+	16, // 5: kedge.Status.events:type_name -> kedge.Event
+	19, // 6: kedge.Status.settings:type_name -> kedge.Settings
 	6,  // 7: kedge.Status.notice:type_name -> kedge.Notice
-	19, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
-	20, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
+	20, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
+	21, // 9: kedge.Status.newest_call:type_name -> kedge.LastCall
 	9,  // 10: kedge.Status.survival:type_name -> kedge.Survival
-	21, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
+	22, // 11: kedge.Status.timesheet:type_name -> kedge.Timesheet
 	4,  // 12: kedge.Status.successors:type_name -> kedge.Successor
 	5,  // 13: kedge.Status.handover:type_name -> kedge.HandoverStatus
-	22, // 14: kedge.Status.blames:type_name -> kedge.Blame
+	23, // 14: kedge.Status.blames:type_name -> kedge.Blame
 	3,  // 15: kedge.Status.keepers:type_name -> kedge.KeepersStatus
 	2,  // 16: kedge.Status.shrink_price:type_name -> kedge.ShrinkPrice
-	23, // 17: kedge.Successor.nodes:type_name -> kedge.Hello
+	24, // 17: kedge.Successor.nodes:type_name -> kedge.Hello
 	8,  // 18: kedge.Notice.left:type_name -> kedge.Left
-	22, // 19: kedge.Notice.blames:type_name -> kedge.Blame
+	23, // 19: kedge.Notice.blames:type_name -> kedge.Blame
 	7,  // 20: kedge.Notice.rhythm:type_name -> kedge.Rhythm
-	24, // 21: kedge.Notice.reached:type_name -> kedge.Outcome
-	23, // 22: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	25, // 23: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	26, // 24: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	27, // 25: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	28, // 26: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	20, // 27: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	29, // 28: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	25, // 21: kedge.Notice.reached:type_name -> kedge.Outcome
+	24, // 22: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	26, // 23: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	27, // 24: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	28, // 25: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	29, // 26: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	21, // 27: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	30, // 28: kedge.NodeStatus.signals:type_name -> kedge.Signals
 	0,  // 29: kedge.NodeStatus.verdict:type_name -> kedge.NodeStatus.Verdict
-	30, // 30: kedge.NodeStatus.endings:type_name -> kedge.Endings
-	31, // 31: kedge.NodeStatus.exam:type_name -> kedge.Exam
-	12, // 32: kedge.RunStatus.newer:type_name -> kedge.Newer
-	16, // 33: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	32, // 34: kedge.Event.tiers:type_name -> kedge.TierBytes
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	31, // 30: kedge.NodeStatus.endings:type_name -> kedge.Endings
+	32, // 31: kedge.NodeStatus.exam:type_name -> kedge.Exam
+	13, // 32: kedge.RunStatus.newer:type_name -> kedge.Newer
+	12, // 33: kedge.RunStatus.restoring:type_name -> kedge.Restoring
+	17, // 34: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	33, // 35: kedge.Event.tiers:type_name -> kedge.TierBytes
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -2575,7 +2661,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

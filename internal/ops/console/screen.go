@@ -119,6 +119,9 @@ func describeRun(s *pb.Status, m *health.Summary) string {
 		return "`kedge run` is launching one"
 	} else if !m.Running {
 		return "none is going on"
+	} else if r := run.Restoring; r != nil {
+		return fmt.Sprintf("%d of %d ranks, for %s; restoring ", run.Connected, run.Size, health.Span(s.NowUnixMs-run.StartedUnixMs)) +
+			progress{fmt.Sprint("step ", r.Step), r.BytesDone, r.Bytes, 0}.String()
 	}
 	return fmt.Sprintf("%d of %d ranks, for %s", run.Connected, run.Size, health.Span(s.NowUnixMs-run.StartedUnixMs)) +
 		suffix(run.RestoredId != 0, ", from %d", run.RestoredId) +

@@ -1,6 +1,7 @@
 package restores
 
 import (
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -26,6 +27,19 @@ func (rs *Restores) Awaited() bool {
 		}
 	}
 	return false
+}
+
+// First returns the checkpoint that ranks are reading to begin the run from, and how many bytes they have. Until the first has asked, it is nil.
+func (rs *Restores) First() (k *pb.Checkpoint, bytes int64) {
+	if rs.cat.Running() == nil || rs.cat.Run.Restored != 0 {
+		return nil, 0
+	}
+	for number, r := range rs.rounds {
+		if choice := rs.cat.Round(number).GetChoice(); isPending(choice) && catalog.CallsBefore(number) == 0 && r.read.Bytes() > bytes {
+			k, bytes = rs.cat.Find(choice.Id), r.read.Bytes()
+		}
+	}
+	return k, bytes
 }
 
 // Joined reports whether every rank of the run has asked for its state.

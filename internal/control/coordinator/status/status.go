@@ -225,6 +225,15 @@ func (rp *Reporter) runStatus() *pb.RunStatus {
 		Waiting: rp.awaited(), Progress: rp.attempts.Progress().Bytes() + rp.restores.Progress().Bytes(), SavesSinceStop: rp.runs.SavesSinceStop(),
 	}
 	s.Newer = rp.restores.Newer()
+	if k, done := rp.restores.First(); k != nil {
+		bytes := rp.Info(k).GetBytes()
+		s.Restoring = &pb.Restoring{Step: k.Record.Step, BytesDone: min(done, bytes), Bytes: bytes}
+	}
+	for _, e := range rp.cat.Events {
+		if e.Kind == "restore" && e.UnixMs >= run.StartedUnixMs && s.RestoredUnixMs == 0 { // later ones only read again
+			s.RestoredUnixMs = e.UnixMs
+		}
+	}
 	for _, e := range slices.Backward(rp.cat.Events) {
 		if e.Kind == "saved" || e.Kind == "run" {
 			break

@@ -104,7 +104,9 @@ function showLive(view) {
   write("handover", view.summary.handover && `The job is moving ${view.summary.handover}.`);
   const { running, state, nodes, nodes_up, spares, skips } = view.summary;
   const counts = `${view.totals?.saved ?? 0} saved, ${skips.reduce((sum, skip) => sum + skip.count, 0)} skipped`;
-  const ranks = running ? `${view.run.connected} of ${view.run.size} ranks` : `no run (${state})`;
+  const restoring = view.run?.restoring;
+  const doing = restoring ? `, restoring step ${restoring.step} (${Math.floor((100 * restoring.bytes_done) / (restoring.bytes || 1))}%)` : "";
+  const ranks = running ? `${view.run.connected} of ${view.run.size} ranks${doing}` : `no run (${state})`;
   write("where", `${ranks} · ${nodes_up} of ${nodes} nodes up${running ? ` · ${count(spares, "spare")}` : ""} · ${counts} · epoch ${view.epoch} · leader ${view.leader} · ${clock(view.now)}`);
   for (const part of [showCards, showMap, showEvents, showCharts]) part(view);
 }
