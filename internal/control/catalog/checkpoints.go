@@ -17,6 +17,9 @@ func (c editor) commit(op *pb.Entry_Commit, command uint64) {
 	k.Record.Id, k.Record.EpochNonce, k.Record.LogEntry = c.LastId, c.Stored.Nonce, c.Stored.Number
 	k.Record.Epoch, k.Record.Ancestry = c.Stored.Epoch, ancestry(c.Stored)
 	gap := &pb.Gap{After: k.Record.Parent, Before: c.LastId, Command: command, Pins: op.PinNewer}
+	if gap.Pins {
+		gap.Outdated = c.Next.Outdated
+	}
 	if source := c.cat().Find(op.CopyOf); source != nil {
 		gap.Ancestors = c.cat().History().foreignAncestors(source)
 		c.beginRollback(k, source)

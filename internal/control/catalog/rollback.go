@@ -118,8 +118,14 @@ func (c Catalog) leftToPin(k *pb.Checkpoint) bool {
 		return false
 	}
 	return slices.ContainsFunc(c.Next.Gaps, func(g *pb.Gap) bool {
-		return g.Pins && g.Holds(id) && descends(slices.DeleteFunc(slices.Clone(c.Next.Gaps), func(other *pb.Gap) bool { return other.Before >= g.Before }), id)
+		return g.Pins && g.Holds(id) && !c.deletedBefore(g, id) && descends(slices.DeleteFunc(slices.Clone(c.Next.Gaps), func(other *pb.Gap) bool { return other.Before >= g.Before }), id)
 	})
+}
+
+// deletedBefore reports whether a checkpoint had been deleted when g's rollback came, so that it was not left behind. A node may still bring its copies.
+func (c Catalog) deletedBefore(g *pb.Gap, id uint64) bool {
+	k := c.Find(id)
+	return id <= g.Outdated && !k.InStore() && !k.GetRecord().GetForeign() && !c.Pinned(id)
 }
 
 // descends reports whether a job with these gaps descends from checkpoint id.

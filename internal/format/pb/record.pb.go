@@ -1282,6 +1282,7 @@ type Gap struct {
 	OldPinSeq     uint64   `protobuf:"varint,4,opt,name=old_pin_seq,json=oldPinSeq,proto3" json:"old_pin_seq,omitempty"`
 	Command       uint64   `protobuf:"fixed64,60,opt,name=command,proto3" json:"command,omitempty"`           // the nonce of the command, if before is a rollback; such a gap may be empty
 	Pins          bool     `protobuf:"varint,61,opt,name=pins,proto3" json:"pins,omitempty"`                  // the rollback was to pin what it leaves, also if that turns up later
+	Outdated      uint64   `protobuf:"varint,810,opt,name=outdated,proto3" json:"outdated,omitempty"`         // with pins: Ledger.outdated as of the rollback; absent up to release 0.7.0
 	Ancestors     []uint64 `protobuf:"varint,62,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"` // of after, if that is foreign: passed over with no gap, and taken back by this rollback; absent up to release 0.5.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1357,6 +1358,13 @@ func (x *Gap) GetPins() bool {
 		return x.Pins
 	}
 	return false
+}
+
+func (x *Gap) GetOutdated() uint64 {
+	if x != nil {
+		return x.Outdated
+	}
+	return 0
 }
 
 func (x *Gap) GetAncestors() []uint64 {
@@ -2839,14 +2847,15 @@ const file_record_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\v2\r.kedge.MemberR\amembers\x12)\n" +
 	"\x05flaws\x18\x06 \x03(\v2\x13.kedge.DurableEntryR\x05flaws\x12%\n" +
 	"\x0eundrained_pins\x18\a \x03(\x04R\rundrainedPins\x12\"\n" +
-	"\x05epoch\x18\x04 \x01(\v2\f.kedge.EpochR\x05epoch\"\xc4\x01\n" +
+	"\x05epoch\x18\x04 \x01(\v2\f.kedge.EpochR\x05epoch\"\xe1\x01\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12#\n" +
 	"\x0eold_pin_run_id\x18\x03 \x01(\tR\voldPinRunId\x12\x1e\n" +
 	"\vold_pin_seq\x18\x04 \x01(\x04R\toldPinSeq\x12\x18\n" +
 	"\acommand\x18< \x01(\x06R\acommand\x12\x12\n" +
-	"\x04pins\x18= \x01(\bR\x04pins\x12\x1c\n" +
+	"\x04pins\x18= \x01(\bR\x04pins\x12\x1b\n" +
+	"\boutdated\x18\xaa\x06 \x01(\x04R\boutdated\x12\x1c\n" +
 	"\tancestors\x18> \x03(\x04R\tancestors\"E\n" +
 	"\n" +
 	"PinnedCall\x12\x0e\n" +
