@@ -164,6 +164,12 @@ plant keepers-claim-unasked control/epoch/role.go 's/, w.role == heir && w.Hello
 plant halt-after-last-look control/coordinator/commands/halt.go 's/if d.requeuer != "" {/if false {/' TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes
 plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//' TestASuccessorClaimsOnlyOnceTheOldVotersAreDead
 plant guest-claims-without-roster control/epoch/epoch.go 's/moved || w.entry == w.outline/moved/' TestAGuestClaimsOnlyAfterItsOwnReadOfTheRoster
+plant silent-keepers-forgotten control/epoch/role.go 's/ || w.role == stranger && claim.Keeping != nil//' TestAnyAgentTakesSilentKeepersAsDonors
+plant backup-claim-followed control/epoch/epoch.go 's/if w.joined != nil && !catalog/if false \&\& !catalog/' TestAnAgentFollowsNoClaimOnABackup
+plant same-number-same-log control/epoch/epoch.go 's/ || w.stillSince.IsZero() && w.joined != nil//' TestAnAgentFollowsNoClaimOnABackup
+simulation=TestKeepersOutliveARow
+plant bid-judged-by-racks control/coordinator/handover/standby.go 's/placement.PlaceIn(zoning, k)/placement.PlaceIn(nil, k)/; s/zoning := fleet/_ = fleet/'
+plant keepers-draw-their-own-zones control/coordinator/roles/zones.go 's/zoning == nil || !ro.cat.HasDonors()/zoning == nil || true/'
 
 simulation=TestShrinking
 plant leavers-count control/coordinator/copies/copies.go 's/ && len(c.fleet.Keepers.Leavers()) == 0//'
@@ -171,7 +177,7 @@ plant shrunk-with-voters-outside control/coordinator/keepers/shrink.go 's/ || !k
 plant shrunk-ahead-of-log control/coordinator/keepers/shrink.go 's/ && ke.cat.Flushed(ke.cat.Keepers.Released)//'
 plant kept-left-behind control/coordinator/keepers/keepers.go 's/slices.Concat(bound, others, /slices.Concat(bound, others[:0], /'
 plant keepers-lopsided control/placement/shelve.go 's/2\*inZone/0*inZone/'
-plant keepers-in-one-row control/coordinator/roles/zones.go 's/zones = ro.cat.Keepers.Zones/_ = zones/'
+plant keepers-in-one-row control/coordinator/roles/zones.go 's/return ro.cat.Keepers.Zones, true/return nil, true/'
 
 packages=(./internal/lab/sim)
 plant cachers-untold control/coordinator/copies/copies.go 's/range c.Caches.Of(b) {/range c.Caches.Of(b)[:0] {/' TestAThirdOfTheNodesAreLostAndOnlyTheirShareIsReadFromTheStore
