@@ -6,7 +6,7 @@ In release 0.7.0 a leg finished if its command exited with 0 and the job had any
 
 ## The design
 
-The store has a record of the leg that is launched: its span, the step at which it began, and the checkpoint with which its model ended. A leg must have saved a later step itself, and its own model must have run in the last launch or have ended before. The record is kept for each finished leg that another has followed, so it still holds after a rollback into an old leg.
+The store has a record of the leg that is launched: its span, its tries, the step at which it began, and the checkpoint with which its model ended. A leg must have saved a later step itself, and its own model must have run in the last launch or have ended before. The record is kept for each finished leg that another has followed, so it still holds after a rollback into an old leg.
 
 A launch waits at most 10 s for the store to take the record. A try that finds none takes the last leg's end as its beginning, as it must for a leg that release 0.7.0 began.
 

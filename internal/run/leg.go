@@ -25,6 +25,7 @@ import (
 // leg is what a runner does for a workflow tool. With no such tool, each of its steps does nothing.
 type leg struct {
 	legs.Request
+	try   string // how the IDs of its runs begin
 	place legs.Place
 	seen  uint64 // the newest checkpoint in the last status
 	// furthest is the latest step that the job has stood at since this try's first launch. The leg cannot end before it.
@@ -52,6 +53,7 @@ func (l *leg) begin(ctx context.Context, r *runner) (result *Result, err error) 
 		return result, nil
 	}
 	job := r.Config
+	l.try = r.launches
 	if job.Store, err = jobsStore(&job); err != nil {
 		return nil, err
 	}
@@ -137,7 +139,7 @@ func (l *leg) note(ctx context.Context, storeURL string, newest *pb.CheckpointIn
 	switch {
 	case isLaunching:
 		l.launchedAt = newest
-		l.place.Launch(l.Span, newest)
+		l.place.Launch(l.Span, l.try, newest)
 	case reached == nil || reached.Id != newest.GetId() || reached.Id == l.place.Ended(l.Span).GetId():
 		return
 	case newest.Step >= l.furthest && l.doubt(newest.Id, newest.Step) == "":
@@ -189,7 +191,10 @@ func (l *leg) heed(ctx context.Context, storeURL string, status *pb.Status, h su
 	return nil
 }
 
-var errTakenBack = errors.New("the job was taken back")
+var (
+	errTakenBack = errors.New("the job was taken back")
+	errNotOwn    = errcode.New(errcode.Invalid, "the job exited with status 0, but its last checkpoint was saved by a run that was no try of this leg")
+)
 
 func (l *leg) readmit(ctx context.Context, st store.Store) error {
 	if err := setup.Check(ctx, st); err != nil { // a store that is away lists no legs
@@ -219,7 +224,7 @@ func (l *leg) end(ctx context.Context, r *runner, result *Result) {
 		if last.Step < l.LastStep && l.hasMoved(last.Step) { // another try gets further
 			result.Outcome = Stopped
 		}
-	} else if err := l.record(ctx, r, last); errors.Is(err, errTakenBack) {
+	} else if err := l.record(ctx, r, last); errors.Is(err, errTakenBack) || errors.Is(err, errNotOwn) {
 		result.Outcome, result.Reason = GaveUp, err.Error()
 	} else if err != nil {
 		result.Outcome, result.Reason = Stopped, fmt.Sprintf("the job finished, but the store could not record the end of leg %v: %v", l.Span, err)
@@ -234,6 +239,13 @@ func (l *leg) record(ctx context.Context, r *runner, last *pb.CheckpointInfo) er
 		err := withStore(ctx, r.Store, timing.StoreWork, func(ctx context.Context, st store.Store) error {
 			if err := l.readmit(ctx, st); err != nil {
 				return err
+			}
+			if l.LastStep == 0 && !l.hasMoved(last.Step) {
+				if another, err := l.place.SavedByAnother(ctx, st); err != nil {
+					return err
+				} else if another {
+					return fmt.Errorf("%w. If leg %v ends at step %d, say so with --last-step; if it ends earlier, roll the job back", errNotOwn, l.Span, last.Step)
+				}
 			}
 			return legs.Record(ctx, st, l.Span, last)
 		})

@@ -8,4 +8,4 @@ Script: `test/e2e/workflow/idle-retry-finishes-leg.sh`. A model found it in rele
 
 **Fix.** A leg goes only by its own record. See [a leg finishes on evidence](../leg-evidence.md).
 
-**Cost.** Two small writes to the store for each leg.
+**Cost.** Up to two small writes to the store for each try.

@@ -6,6 +6,6 @@ Script: `test/e2e/workflow/shorter-leg-ends-past-its-end.sh`. A model found it i
 
 **Cause.** The store knew only finished legs.
 
-**Fix.** It records the leg that is launched, and the step at which that began. A leg with another end begins anew, and must save a later step itself. Refusing another end outright would also have barred the harmless change. See [a leg finishes on evidence](../leg-evidence.md).
+**Fix.** It records the leg that is launched, and the step at which that began. A leg with another end begins anew, and must save a later step itself. Refusing another end outright would also have barred the harmless change. A run with no `--leg` could take the job past the end in the same way, so the record also names the tries: see `plain-run-passes-legs-end.sh`. See [a leg finishes on evidence](../leg-evidence.md).
 
 **Cost.** None.

@@ -108,6 +108,7 @@ type OpenLeg struct {
 	BeganAt       *int64                 `protobuf:"varint,3,opt,name=began_at,json=beganAt,proto3,oneof" json:"began_at,omitempty"` // the job's step before this leg saved anything; absent if it had no checkpoint
 	EndedId       uint64                 `protobuf:"varint,4,opt,name=ended_id,json=endedId,proto3" json:"ended_id,omitempty"`       // the checkpoint with which this leg's model came to its end, if it has
 	EndedStep     int64                  `protobuf:"varint,5,opt,name=ended_step,json=endedStep,proto3" json:"ended_step,omitempty"`
+	Tries         []string               `protobuf:"bytes,6,rep,name=tries,proto3" json:"tries,omitempty"` // how the IDs of their runs begin, for the last few
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +178,13 @@ func (x *OpenLeg) GetEndedStep() int64 {
 	return 0
 }
 
+func (x *OpenLeg) GetTries() []string {
+	if x != nil {
+		return x.Tries
+	}
+	return nil
+}
+
 var File_leg_proto protoreflect.FileDescriptor
 
 const file_leg_proto_rawDesc = "" +
@@ -188,14 +196,15 @@ const file_leg_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x03R\x04step\x12\x1f\n" +
 	"\vcopied_from\x18\x05 \x01(\tR\n" +
-	"copiedFrom\"\x98\x01\n" +
+	"copiedFrom\"\xae\x01\n" +
 	"\aOpenLeg\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1e\n" +
 	"\bbegan_at\x18\x03 \x01(\x03H\x00R\abeganAt\x88\x01\x01\x12\x19\n" +
 	"\bended_id\x18\x04 \x01(\x04R\aendedId\x12\x1d\n" +
 	"\n" +
-	"ended_step\x18\x05 \x01(\x03R\tendedStepB\v\n" +
+	"ended_step\x18\x05 \x01(\x03R\tendedStep\x12\x14\n" +
+	"\x05tries\x18\x06 \x03(\tR\x05triesB\v\n" +
 	"\t_began_atB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (

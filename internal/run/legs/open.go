@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -32,17 +35,31 @@ func readOpen(ctx context.Context, st store.Store, after uint64) (open *pb.OpenL
 	return found, err
 }
 
-// Launch takes in that leg s is launched from a checkpoint, or from none. What a spin-up or a leg with another end has saved is not its own.
-func (p *Place) Launch(s Span, newest *pb.CheckpointInfo) {
+// keptTries is far more than come between a leg's last checkpoint and its finish.
+const keptTries = 64
+
+// Launch takes in that a try of leg s is launched from a checkpoint, or from none. What a spin-up or a leg with another end has saved is not its own.
+func (p *Place) Launch(s Span, try string, newest *pb.CheckpointInfo) {
 	if p.open == nil && p.Last != nil { // release 0.7.0 kept no record of a leg that it had begun
 		p.open = &pb.OpenLeg{Start: s.Start, End: s.End, BeganAt: &p.Last.Step}
 	}
-	if p.isOpen(s) && (p.open.BeganAt == nil || newest != nil && newest.Step >= *p.open.BeganAt) {
-		return
+	if !p.isOpen(s) || p.open.BeganAt != nil && (newest == nil || newest.Step < *p.open.BeganAt) {
+		if p.open = (&pb.OpenLeg{Start: s.Start, End: s.End}); newest != nil {
+			p.open.BeganAt = proto.Int64(newest.Step)
+		}
 	}
-	if p.open = (&pb.OpenLeg{Start: s.Start, End: s.End}); newest != nil {
-		p.open.BeganAt = proto.Int64(newest.Step)
+	if !slices.Contains(p.open.Tries, try) {
+		p.open.Tries = append(p.open.Tries[max(0, len(p.open.Tries)+1-keptTries):], try)
 	}
+}
+
+// SavedByAnother reports whether the job's newest durable checkpoint is from a `kedge run` that was no try of the leg that was launched.
+func (p *Place) SavedByAnother(ctx context.Context, st store.Store) (bool, error) {
+	past, err := ledger.ReadPast(ctx, st)
+	run := past.Head.GetRunId()
+	// A record with no rule is from release 0.7.0 or from an archive, and neither has the tries.
+	known := past.Head.GetKeepRule() != "" && strings.HasPrefix(run, rankenv.LaunchPrefix)
+	return known && !slices.ContainsFunc(p.open.GetTries(), func(try string) bool { return strings.HasPrefix(run, try) }), err
 }
 
 func (p *Place) isOpen(s Span) bool { return Span{p.open.GetStart(), p.open.GetEnd()} == s }
