@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/creds"
@@ -24,13 +23,20 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 	stop()
 	answer, err := c.carryOut(ctx, command)
 	if err == nil && settle > 0 {
-		err = c.awaitSettled(ctx, settle)
+		err = c.awaitSettled(ctx)
 	}
 	return answer, err
 }
 
-// awaitSettled returns once no power cut at the store can take the log's newest entry. That wait does not count towards --timeout.
-func (c *Console) awaitSettled(ctx context.Context, settle time.Duration) error {
+// awaitSettled comes after every command's writes. It returns once no power cut at the store can take the log's newest entry.
+// That wait does not count towards --timeout.
+func (c *Console) awaitSettled(ctx context.Context) error {
+	limited, cancel := c.limit(ctx)
+	defer cancel()
+	settle, err := store.SettleTime(limited, c.client.Store())
+	if err != nil || settle == 0 {
+		return timedOut(limited, err)
+	}
 	top := func() (uint64, error) {
 		ctx, cancel := c.limit(ctx)
 		defer cancel()

@@ -104,7 +104,7 @@ func (c *Console) fill(ctx context.Context, to *Console, source *pb.Ledger, chos
 	failures = append(failures, archive.CopyLegs(ctx))
 	if changes {
 		copied, err := c.copyAll(ctx, archive, source, chosen, records, dirs)
-		archived, failures = append(archived, copied...), append(failures, err, to.dropUnpinned(ctx), to.awaitArchiveSettled(ctx))
+		archived, failures = append(archived, copied...), append(failures, err, to.dropUnpinned(ctx), to.awaitSettled(ctx))
 		failures = append(failures, to.checkWriter(ctx)) // another user may have taken a name that was still free
 	}
 	return archived, errors.Join(failures...)
@@ -123,14 +123,6 @@ func (c *Console) dropUnpinned(ctx context.Context) error {
 		return nil
 	}
 	return err
-}
-
-func (c *Console) awaitArchiveSettled(ctx context.Context) error {
-	settle, err := store.SettleTime(ctx, c.client.Store())
-	if err != nil || settle == 0 {
-		return err
-	}
-	return c.awaitSettled(ctx, settle)
 }
 
 // copyAll takes each checkpoint's record and directory in the archive from the same position.

@@ -82,6 +82,9 @@ func (c *Console) Recover(ctx context.Context) error {
 		c.remark("a backup cannot show what was pinned after it, so all that the store has is pinned now; unpin what is `%s` once you do not need it", catalog.FoundNote)
 	}
 	c.nameGivenUp(answer.Checkpoints)
+	if err := c.awaitSettled(ctx); err != nil {
+		return err
+	}
 	return c.printList(answer.Checkpoints)
 }
 

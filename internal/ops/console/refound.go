@@ -48,7 +48,9 @@ func (c *Console) Refound(ctx context.Context, home string) error {
 	case len(records) == 0:
 		return errcode.New(errcode.Invalid, "%s has no record of a checkpoint: run this on a node that has *.record files under that directory", home)
 	}
-	if err := store.Probe(ctx, st); err != nil {
+	if err := c.checkWriter(ctx); err != nil {
+		return err
+	} else if err := store.Probe(ctx, st); err != nil {
 		return timedOut(ctx, err)
 	}
 	newest, err := epoch.Refound(ctx, st, origin.Identity, records)

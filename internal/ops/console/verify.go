@@ -100,6 +100,9 @@ func (c *Console) logFindings(ctx context.Context, found []uint64, damage []*pb.
 	if err == nil {
 		err = epoch.NewVisitor(c.client.Store()).Verified(ctx, found, damage)
 	}
+	if err == nil {
+		err = c.awaitSettled(ctx)
+	}
 	if err != nil && c.archived {
 		c.remark("the archive's log could not be told what this found, so its owner must run `kedge verify` on it before `kedge archive` can mend it: %v", err)
 	} else if err != nil {
