@@ -132,24 +132,29 @@ func concludeKeeping(ctx context.Context, r *runner, s supervisor.Supervisor, re
 	return result, nil
 }
 
-var errHeirWaits = errors.New("another allocation is ready to take the job")
+var errHeirWaits = errors.New("another allocation waits for the keepers' checkpoints")
 
-// drainUntilHeir is the keepers' last drain. If they may hand the job on, it ends with errHeirWaits as soon as they can, which is far sooner.
+// drainUntilHeir is the keepers' last drain. It ends with errHeirWaits as soon as they can hand the job on, which is far sooner, or once
+// another allocation has taken it from them and counts on their copies.
 func drainUntilHeir(ctx context.Context, r *runner, handsOn bool) (*pb.CheckpointInfo, error) {
+	heirWaits := func(ctx context.Context) bool {
+		status := statusWithin(ctx, r.Store, waits.AskTimeout)
+		canGo := facts.HeldBy(status, r.site.allocation) && facts.CanCede(status) && facts.Undrained(status)
+		return handsOn && canGo && facts.ReadySuccessor(status) != "" || facts.Donates(status, r.site.allocation)
+	}
 	var background sync.WaitGroup
 	defer background.Wait()
-	ctx, cancel := context.WithCancelCause(ctx)
+	draining, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	background.Go(func() {
-		for handsOn && rpc.Sleep(ctx, waits.LookEvery) {
-			status := statusWithin(ctx, r.Store, waits.AskTimeout)
-			if facts.HeldBy(status, r.site.allocation) && facts.CanCede(status) && facts.ReadySuccessor(status) != "" && facts.Undrained(status) {
+		for rpc.Sleep(draining, waits.LookEvery) {
+			if heirWaits(draining) {
 				cancel(errHeirWaits)
 			}
 		}
 	})
-	durable, err := r.drain(ctx, false)
-	if err != nil && errors.Is(context.Cause(ctx), errHeirWaits) {
+	durable, err := r.drain(draining, false)
+	if errors.Is(context.Cause(draining), errHeirWaits) || heirWaits(ctx) { // the answer may have been that allocation's
 		return nil, errHeirWaits
 	}
 	return durable, err

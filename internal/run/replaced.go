@@ -19,7 +19,9 @@ var errReplaced = errcode.New(errcode.Replaced, "the job has gone on in another 
 // this process did under a successor's would be done to that job, so it ends.
 func (r *runner) status(ctx context.Context) (*pb.Status, error) {
 	status, err := r.poller.status(ctx)
-	if r.tenure.endedBy(status, r.site.allocation) {
+	if r.AsKeepers && facts.Donates(status, r.site.allocation) { // they run no model, and their copies are still wanted
+		return nil, errHeirWaits
+	} else if r.tenure.endedBy(status, r.site.allocation) {
 		r.withdraw()
 		return nil, errReplaced
 	}
