@@ -63,7 +63,7 @@ func Guard(ctx context.Context, first string, retried bool, beats io.Reader, sig
 
 // isDown reports whether Slurm has given a node up. If that still runs, Slurm kills the script there, and takes that for the job's failure.
 func isDown(ctx context.Context, node string) bool {
-	out, _ := Patience{Limit: waits.SlurmEvery}.output(ctx, "scontrol", "--oneliner", "show", "node", node)
+	out, _ := Patience{Limit: waits.SlurmEvery}.output(ctx, "scontrol", "--all", "--oneliner", "show", "node", node)
 	return downState.MatchString(out)
 }
 

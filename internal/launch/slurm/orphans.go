@@ -109,14 +109,14 @@ var stepAndSrun = regexp.MustCompile(`(?m)^StepId=(\S+\.\d+)\S* .* SrunHost:Pid=
 // noSteps is how scontrol fails for a job that has none.
 var noSteps = regexp.MustCompile(`Job step \S+ not found`)
 
-// cancelSteps kills the job's steps that one of these processes of this machine started.
+// cancelSteps kills the job's steps that one of these processes of this machine started. Without --all, Slurm shows none in a hidden partition.
 func cancelSteps(ctx context.Context, job Job, pids []int) error {
 	here, err := os.Hostname()
 	if err != nil {
 		return err
 	}
 	for _, c := range job {
-		out, err := command(ctx, "scontrol", "--local", "--oneliner", "show", "step", c.id)
+		out, err := command(ctx, "scontrol", "--local", "--all", "--oneliner", "show", "step", c.id)
 		if err != nil && !noSteps.MatchString(err.Error()) {
 			return err
 		}

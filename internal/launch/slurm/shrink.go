@@ -55,7 +55,7 @@ func (s *Shrinker) Check(ctx context.Context) error {
 	} else if strings.Contains(strings.ToLower(siteSettings()["schedulerparameters"]), "disable_job_shrink") {
 		return errors.New("the site has set disable_job_shrink")
 	}
-	steps, err := s.patience.output(ctx, "scontrol", "--local", "--oneliner", "show", "step", os.Getenv("SLURM_JOB_ID"))
+	steps, err := s.patience.output(ctx, "scontrol", "--local", "--all", "--oneliner", "show", "step", os.Getenv("SLURM_JOB_ID"))
 	if err != nil {
 		return err
 	} else if step := foreignStep(steps, startedHere); step != "" {

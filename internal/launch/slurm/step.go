@@ -106,7 +106,7 @@ func (p part) candidates(listed map[string]string) []string {
 
 // userSteps returns the names of the job's steps by their IDs, without Slurm's and Kedge's own.
 func userSteps(ctx context.Context, filters ...string) (map[string]string, error) {
-	out, err := command(ctx, "squeue", append([]string{"--steps", "--noheader", "--format=%i %j", "--jobs=" + jobID()}, filters...)...)
+	out, err := command(ctx, "squeue", append([]string{"--steps", "--all", "--noheader", "--format=%i %j", "--jobs=" + jobID()}, filters...)...)
 	names := map[string]string{}
 	for line := range strings.Lines(out) {
 		if id, name, _ := strings.Cut(strings.TrimSpace(line), " "); stepNumber(id) >= 0 && !slices.Contains(ownSteps, name) {
