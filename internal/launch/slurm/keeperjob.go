@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kballard/go-shellquote"
+
 	"halyard.example/kedge/internal/launch/waits"
 )
 
@@ -28,7 +30,7 @@ var sharedOptions = regexp.MustCompile(`^--(account|partition|qos|reservation|wc
 // shapeVariables match those that would give the small job this one's shape, or its warning of the time limit.
 var shapeVariables = regexp.MustCompile(`^(SLURM_(NTASKS|NPROCS|CPUS_PER|THREADS_PER|MEM_PER|GPUS|DISTRIBUTION|HOSTFILE)|SRUN_|SBATCH_(SIGNAL|ARRAY|GPUS|GRES|MEM_PER_[CG]PU))`)
 
-// SubmitKeepers puts the small job in the queue, and returns its ID. It has this process's variables, as the agents here do.
+// SubmitKeepers puts the small job in the queue, and returns its ID. It has this process's variables and directory, as the agents here do.
 func (c *Chain) SubmitKeepers(ctx context.Context, p Patience, job KeeperJob) (id string, err error) {
 	if c.own.Request.Options == nil {
 		if err := c.own.Request.askOptions(ctx, p, c.script); err != nil {
@@ -36,7 +38,11 @@ func (c *Chain) SubmitKeepers(ctx context.Context, p Patience, job KeeperJob) (i
 		}
 	}
 	env := slices.DeleteFunc(successorEnv(os.Environ()), shapeVariables.MatchString)
-	args := append(c.own.Request.forKeepers(job, os.Getenv("SLURM_JOB_NAME")), "--wrap=exec "+job.Command)
+	dir, err := os.Getwd() // which the script may have changed to. --chdir would move the log too.
+	if err != nil {
+		return "", err
+	}
+	args := append(c.own.Request.forKeepers(job, os.Getenv("SLURM_JOB_NAME")), "--wrap="+shellquote.Join("cd", dir)+"; exec "+job.Command)
 	err = p.insist(ctx, func(ctx context.Context) error {
 		out, err := commandIn(context.WithoutCancel(ctx), submitDir(), env, "sbatch", args...) // one that was cut short might leave a job of which nobody knows
 		if err != nil && !unreached.MatchString(err.Error()) {
