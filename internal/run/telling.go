@@ -13,7 +13,8 @@ func newHook(c *Config, emit func(Event)) *notify.Hook {
 	if c.isErrand() {
 		return nil
 	}
-	return notify.New(c.Notify, c.Store, func(text string) { emit(Event{Kind: "notify", Text: text}) })
+	store, _ := jobsStore(c) // a local cluster that cannot be opened fails the start, which the hook is to hear
+	return notify.New(c.Notify, store, func(text string) { emit(Event{Kind: "notify", Text: text}) })
 }
 
 // ReportFailedStart has `kedge status` show that the job could not be started, and tells the user. Run does so for its own errors.
