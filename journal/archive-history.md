@@ -27,3 +27,5 @@ Putting them in each manifest was the first idea. It misses a rollback after whi
 ## A wrong guess
 
 Storing the number of the source's entry, so that an older view is refused, fails when the source is put back from a backup. Reading the source after the archive's entry gives the order with nothing stored.
+
+A checkpoint that was left with no gap first got one that held only its own ID. The random histories showed on two of six new seeds that recovery lost those marks: such a gap is void when the job's next gap begins at that very checkpoint. The neighbouring gaps are now widened. One cost remains: a leg that ended with a replaced checkpoint does not count in a store that is made from the archive, so the next leg may need `--first-leg` there.

@@ -56,10 +56,30 @@ func gapsFor(entry, source *pb.Ledger) (gaps []*pb.Gap) {
 	}
 	for _, d := range slices.Backward(entry.Durable) {
 		if d.PassedOver && descends(d.Id) {
-			gaps = append(gaps, &pb.Gap{After: d.Id - 1, Before: d.Id + 1})
+			gaps = passOver(gaps, d.Id)
 		}
 	}
 	return gaps
+}
+
+// passOver takes one checkpoint out of a job's descent, and changes that of no other. A gap is void if a later one begins within it,
+// so the new one takes in the gap that leads to the checkpoint, and those that lead on from it.
+func passOver(gaps []*pb.Gap, id uint64) []*pb.Gap {
+	after := id - 1
+	for _, g := range gaps {
+		if g.Before == id {
+			after = min(after, g.After)
+		}
+	}
+	for _, g := range gaps {
+		if g.After == id {
+			g.After = after
+		}
+	}
+	if slices.ContainsFunc(gaps, func(g *pb.Gap) bool { return g.Before == id+1 }) {
+		return gaps
+	}
+	return append(gaps, &pb.Gap{After: after, Before: id + 1})
 }
 
 // outline returns an archived checkpoint's record without its long lists, or nil if that cannot be read.

@@ -32,5 +32,7 @@ for step in 10 30; do
   names op export --step $step "out$step"
   names op pin --step $step
 done
+rm -r archive/log && "$K" recover --store archive || no_setup "no new log"
+[ "$(S=archive ask list "*[c['step'] for c in j if c.get('passed_over')]")" = "$(control || echo 10 20 30)" ] || wrong "the archive's new log has lost a mark"
 op archive "$(id_of 30)" by-id || wrong "its ID does not name step 30"
 right "each step names the job's own checkpoint or none"
