@@ -60,6 +60,8 @@ func (s *supervisor) blame() {
 		s.end(refusal(s.run()))
 	case s.stop.reason == "" && s.evidence().mismatch() != "":
 		s.giveUpRestoring()
+	case s.run().GetEnded(): // a command has ended it, and a rank has heard of that first
+		s.replaced()
 	case s.layout.Scheduled && s.stop.reason == "" && s.probe.answered.IsZero():
 		s.askProbe()
 	case s.probe.failure != "":
@@ -129,13 +131,18 @@ func noteOutage(s *supervisor) {
 	if s.phase == running || s.phase == blaming {
 		ran, _ := s.evidence().endings()
 		restoring := s.narrator.resumed == 0 && (s.Watched || !ran) && facts.LastSaved(s.before) != nil
-		s.awaitsStore = restoring && (s.awaitsStore || facts.StoreIsDown(s.Status))
+		s.lackedStore = restoring && (s.lackedStore || missesStore(s.Status))
 	}
+}
+
+// missesStore reports whether the store is down, and a restore would not take a checkpoint that only the nodes have.
+func missesStore(status *pb.Status) bool {
+	return facts.StoreIsDown(status) && facts.Choice(status).GetState() != pb.StateSaved
 }
 
 // fail counts a failure, and relaunches, falls back or gives up. One that the store may have caused is no crash.
 func (s *supervisor) fail(cause string, crash bool) {
-	if s.awaitsStore {
+	if s.awaitsStore = crash && s.lackedStore; s.awaitsStore {
 		cause, crash = cause+", and the store was down during its restore", false
 	}
 	s.say("failure", "%s", cause)

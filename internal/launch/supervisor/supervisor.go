@@ -63,7 +63,8 @@ type supervisor struct {
 	result            Result   // while settling
 	clean             bool     // the job exited by itself, with success
 	strays            bool     // ranks may have outlived their launch, and no later one is known to have restored
-	awaitsStore       bool     // it was down before the last launch had restored
+	lackedStore       bool     // it was down before the last launch had restored
+	awaitsStore       bool     // and that launch has failed by itself
 	signalled         stepSignals
 	relaunch          string // why a rank of the last launch has asked for another
 	overtakenBy       uint64 // the last checkpoint for which the job was launched again
@@ -334,7 +335,7 @@ func (s *supervisor) fill() string {
 	if shaky(s.Status, s.last) {
 		return "the store, to show that the job is still here: " + cmp.Or(s.Status.StoreError, "it does not answer")
 	}
-	if s.awaitsStore && facts.StoreIsDown(s.Status) {
+	if s.awaitsStore && missesStore(s.Status) {
 		return "the store, without which the job has not restored: " + cmp.Or(s.Status.StoreError, "it does not answer")
 	}
 	if s.layout.slots == nil {
@@ -398,7 +399,8 @@ func (s *supervisor) launch() {
 	s.court.launch(p)
 	s.memos.launch(p, s.Now)
 	s.out.Launch, s.before, s.idle, s.waitingFor, s.ownRun = p, s.Status, slices.Clone(p.Idle), "", p.Run
-	s.narrator.resumed, s.signalled, s.failed, s.relaunch, s.awaitsStore = 0, stepSignals{}, Exit{}, "", false
+	s.narrator.resumed, s.signalled, s.failed, s.relaunch = 0, stepSignals{}, Exit{}, ""
+	s.lackedStore, s.awaitsStore = false, false
 	s.custody.sure = s.Now
 	s.pulse.start(s.Now)
 	s.startUp.launch(s.Now)
