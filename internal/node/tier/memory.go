@@ -15,7 +15,7 @@ import (
 // Memory is a limit past which the kernel kills a process, or brings it to a crawl.
 type Memory struct {
 	Limit  int64
-	Free   int64  // page cache counts as free, since the kernel reclaims it
+	Free   int64  // page cache counts as free, since the kernel reclaims it, unless it is locked
 	Source string // "this machine", or "cgroup" and its path
 }
 
@@ -36,12 +36,14 @@ type cgroupFiles struct {
 	mount  string
 	limits []string
 	usage  []string // the lines of memory.stat that cannot be reclaimed without swap
+	prefix string   // of the lines that count the children too
+	cache  string   // the line of the page cache, which includes shmem
 }
 
 var (
-	cgroup1 = cgroupFiles{"sys/fs/cgroup/memory", []string{"memory.limit_in_bytes"}, []string{"total_rss", "total_shmem"}}
+	cgroup1 = cgroupFiles{"sys/fs/cgroup/memory", []string{"memory.limit_in_bytes"}, []string{"total_rss", "total_shmem"}, "total_", "total_cache"}
 	cgroup2 = cgroupFiles{"sys/fs/cgroup", []string{"memory.max", "memory.high"},
-		[]string{"anon", "shmem", "pagetables", "kernel_stack", "slab_unreclaimable", "sock"}}
+		[]string{"anon", "shmem", "pagetables", "kernel_stack", "slab_unreclaimable", "sock"}, "", "file"}
 )
 
 // readLimits looks at every ancestor too, since a scheduler limits the job and not
@@ -107,11 +109,14 @@ func (f cgroupFiles) limit(dir string) int64 {
 }
 
 func (f cgroupFiles) used(dir string) (n int64) {
-	stat := numbers(path.Join(dir, "memory.stat"), f.usage...)
+	shmem, active, inactive, unevictable := f.prefix+"shmem", f.prefix+"active_file", f.prefix+"inactive_file", f.prefix+"unevictable"
+	stat := numbers(path.Join(dir, "memory.stat"), append([]string{f.cache, active, inactive, unevictable}, f.usage...)...)
 	for _, name := range f.usage {
 		n += stat[name]
 	}
-	return n
+	// A locked file's pages are on neither list of files. What is unevictable also has locked memory that is counted already.
+	locked := min(stat[f.cache]-stat[shmem]-stat[active]-stat[inactive], stat[unevictable])
+	return n + max(locked, 0)
 }
 
 // numbers reads some lines of a file whose lines start with a name and a number.
