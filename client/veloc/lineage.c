@@ -1,5 +1,6 @@
 #include "lineage.h"
 
+#include <poll.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/param.h>
@@ -87,6 +88,7 @@ static int find_persistent(const char *name, int limit) {
 
 static int find_saved(const char *name, int *version, struct entries *regions) {
   int code = saved_find(name, version, regions);
+  run.rejected |= code < 0; /* so a program that then asks for an older version has not chosen it */
   if (code == KEDGE_OK && saved_is_inherited()) run.taken_over = (int64_t)*version + 1;
   return code;
 }
@@ -100,8 +102,16 @@ static bool is_taken_over(const char *name, int version) {
          persistent_find(name, version, &any) == version;
 }
 
+static bool has_written(void) {
+  for (size_t i = 0; i < run.continued.count; i++)
+    if (!run.continued.at[i].bytes) return true;
+  return false;
+}
+
 int lineage_test(const char *name, int limit) {
-  int newest, code = find_saved(name, &newest, NULL);
+  int newest, code;
+  /* This call's only failure means that there is no version, and the program would begin again. */
+  while ((code = find_saved(name, &newest, NULL)) == KEDGE_EUNREACHABLE && !has_written()) poll(NULL, 0, 1000);
   struct older older;
   entries_note(&run.asked, name, 0);
   if (code == KEDGE_NONE) return find_persistent(name, limit);
