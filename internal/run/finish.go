@@ -103,17 +103,19 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 			s.Reconsider(result, status)
 		}
 		if result.Outcome != Finished {
+			r.readBack(ctx)
 			return nil
 		}
 	}
 	if result.Durable, err = r.drain(ctx, r.Clean); err != nil {
 		return err
 	}
+	r.readBack(ctx)
 	status, err := r.tellingStatus(ctx)
 	if err != nil {
 		return fmt.Errorf("it is not known whether the last checkpoint and every pin are durable: %w", err)
 	}
-	// A clean reads the store's copies back, and may have found damage.
+	// A clean or a read-back may have found damage.
 	if damaged := facts.NoLongerDurable(status, result.Durable.GetId()); len(damaged) > 0 {
 		result.Durable = nil
 		return fmt.Errorf("the store has no whole copy of %s any more; keep the nodes' disks, and run `kedge verify` with agents on them", facts.Describe(damaged...))

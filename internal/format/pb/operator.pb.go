@@ -140,31 +140,32 @@ func (Command_Verb) EnumDescriptor() ([]byte, []int) {
 }
 
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verb          Command_Verb           `protobuf:"varint,1,opt,name=verb,proto3,enum=kedge.Command_Verb" json:"verb,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Wait          bool                   `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
-	Last          bool                   `protobuf:"varint,800,opt,name=last,proto3" json:"last,omitempty"`                            // DRAIN with wait: the agents end after it, so from its answer on nothing is pinned that the store lacks
-	AssumeDead    []string               `protobuf:"bytes,4,rep,name=assume_dead,json=assumeDead,proto3" json:"assume_dead,omitempty"` // nodes or domains, for PLAN_RESTORE
-	Brief         bool                   `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                            // STATUS without events
-	Step          *int64                 `protobuf:"varint,8,opt,name=step,proto3,oneof" json:"step,omitempty"`                        // ROLLBACK with no id: to the newest checkpoint of this step
-	Note          string                 `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`                               // PIN: why it is kept. UNPIN: only if nothing has pinned it but a Hold with this reason.
-	PinNewer      bool                   `protobuf:"varint,10,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"`     // ROLLBACK: pin what it leaves
-	Rule          string                 `protobuf:"bytes,20,opt,name=rule,proto3" json:"rule,omitempty"`                              // KEEP
-	Yes           bool                   `protobuf:"varint,21,opt,name=yes,proto3" json:"yes,omitempty"`                               // KEEP: even if that deletes checkpoints
-	Nonce         uint64                 `protobuf:"fixed64,60,opt,name=nonce,proto3" json:"nonce,omitempty"`                          // ROLLBACK and RESET: random, and the same in every try, of which only one takes effect
-	RunId         string                 `protobuf:"bytes,61,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`               // ROLLBACK: the run that asks, which must not have been replaced
-	Supervising   bool                   `protobuf:"varint,70,opt,name=supervising,proto3" json:"supervising,omitempty"`               // STATUS: from a `kedge run`, which heeds halt_unix_ms
-	Launcher      *Launcher              `protobuf:"bytes,150,opt,name=launcher,proto3" json:"launcher,omitempty"`                     // with supervising
-	Missed        bool                   `protobuf:"varint,40,opt,name=missed,proto3" json:"missed,omitempty"`                         // UNPIN with no id: give up the pins that were skipped
-	From          string                 `protobuf:"bytes,140,opt,name=from,proto3" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,141,opt,name=to,proto3" json:"to,omitempty"`
-	Stages        []*Stage               `protobuf:"bytes,142,rep,name=stages,proto3" json:"stages,omitempty"`                     // STAGE: the nodes that should read ahead
-	AfterRun      string                 `protobuf:"bytes,144,opt,name=after_run,json=afterRun,proto3" json:"after_run,omitempty"` // STAGE and ABANDON: the leader's run before the launch
-	Size          uint32                 `protobuf:"varint,143,opt,name=size,proto3" json:"size,omitempty"`                        // STAGE: the ranks of the coming run
-	Slots         uint32                 `protobuf:"varint,145,opt,name=slots,proto3" json:"slots,omitempty"`                      // STAGE: if not 0, its launcher deals them to this many nodes in blocks, whose sizes are only a guess
-	Shrink        *Shrink                `protobuf:"bytes,500,opt,name=shrink,proto3" json:"shrink,omitempty"`
-	LeftMs        int64                  `protobuf:"varint,520,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"` // TAKE_OVER by keepers: for how long they last, or 0 if they have no limit. With wait, they stand by for the job's own stop.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Verb  Command_Verb           `protobuf:"varint,1,opt,name=verb,proto3,enum=kedge.Command_Verb" json:"verb,omitempty"`
+	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Wait  bool                   `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	Last  bool                   `protobuf:"varint,800,opt,name=last,proto3" json:"last,omitempty"` // DRAIN with wait: the agents end after it, so from its answer on nothing is pinned that the store lacks.
+	// VERIFY with last: only the checkpoints that are to be read back before diskless nodes drop them.
+	AssumeDead    []string  `protobuf:"bytes,4,rep,name=assume_dead,json=assumeDead,proto3" json:"assume_dead,omitempty"` // nodes or domains, for PLAN_RESTORE
+	Brief         bool      `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                            // STATUS without events
+	Step          *int64    `protobuf:"varint,8,opt,name=step,proto3,oneof" json:"step,omitempty"`                        // ROLLBACK with no id: to the newest checkpoint of this step
+	Note          string    `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`                               // PIN: why it is kept. UNPIN: only if nothing has pinned it but a Hold with this reason.
+	PinNewer      bool      `protobuf:"varint,10,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"`     // ROLLBACK: pin what it leaves
+	Rule          string    `protobuf:"bytes,20,opt,name=rule,proto3" json:"rule,omitempty"`                              // KEEP
+	Yes           bool      `protobuf:"varint,21,opt,name=yes,proto3" json:"yes,omitempty"`                               // KEEP: even if that deletes checkpoints
+	Nonce         uint64    `protobuf:"fixed64,60,opt,name=nonce,proto3" json:"nonce,omitempty"`                          // ROLLBACK and RESET: random, and the same in every try, of which only one takes effect
+	RunId         string    `protobuf:"bytes,61,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`               // ROLLBACK: the run that asks, which must not have been replaced
+	Supervising   bool      `protobuf:"varint,70,opt,name=supervising,proto3" json:"supervising,omitempty"`               // STATUS: from a `kedge run`, which heeds halt_unix_ms
+	Launcher      *Launcher `protobuf:"bytes,150,opt,name=launcher,proto3" json:"launcher,omitempty"`                     // with supervising
+	Missed        bool      `protobuf:"varint,40,opt,name=missed,proto3" json:"missed,omitempty"`                         // UNPIN with no id: give up the pins that were skipped
+	From          string    `protobuf:"bytes,140,opt,name=from,proto3" json:"from,omitempty"`
+	To            string    `protobuf:"bytes,141,opt,name=to,proto3" json:"to,omitempty"`
+	Stages        []*Stage  `protobuf:"bytes,142,rep,name=stages,proto3" json:"stages,omitempty"`                     // STAGE: the nodes that should read ahead
+	AfterRun      string    `protobuf:"bytes,144,opt,name=after_run,json=afterRun,proto3" json:"after_run,omitempty"` // STAGE and ABANDON: the leader's run before the launch
+	Size          uint32    `protobuf:"varint,143,opt,name=size,proto3" json:"size,omitempty"`                        // STAGE: the ranks of the coming run
+	Slots         uint32    `protobuf:"varint,145,opt,name=slots,proto3" json:"slots,omitempty"`                      // STAGE: if not 0, its launcher deals them to this many nodes in blocks, whose sizes are only a guess
+	Shrink        *Shrink   `protobuf:"bytes,500,opt,name=shrink,proto3" json:"shrink,omitempty"`
+	LeftMs        int64     `protobuf:"varint,520,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"` // TAKE_OVER by keepers: for how long they last, or 0 if they have no limit. With wait, they stand by for the job's own stop.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

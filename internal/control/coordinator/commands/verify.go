@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/term"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -19,12 +20,15 @@ func (d *Desk) verify(r *request) (poll, error) {
 	if _, err := d.cat.Named(r.command, d.reach()); id != 0 && err != nil {
 		return nil, err
 	}
+	if r.command.Last && len(d.toVerify(r.command)) == 0 {
+		return answer(&pb.Answer{}), nil
+	}
 	var read time.Time
 	var all *series
 	tries := 0
 	return func() *pb.Answer {
 		if all == nil {
-			if d.inspector.Searching(d.toVerify(id), asked) {
+			if d.inspector.Searching(d.toVerify(r.command), asked) {
 				return nil
 			} else if d.cat.Find(id).Lost() {
 				return failure(errcode.New(errcode.Lost, "checkpoint %d is lost; `kedge list` shows the others", id))
@@ -37,7 +41,7 @@ func (d *Desk) verify(r *request) (poll, error) {
 			}
 			next := all.drainedSince()
 			if len(next) == 0 && tries < verifyTries && !all.anyRead() {
-				next, tries = slices.DeleteFunc(d.toVerify(id), (*pb.Checkpoint).Lost), tries+1
+				next, tries = slices.DeleteFunc(d.toVerify(r.command), (*pb.Checkpoint).Lost), tries+1
 			}
 			if len(next) == 0 && r.verification != nil {
 				break
@@ -55,7 +59,17 @@ func (d *Desk) verify(r *request) (poll, error) {
 	}, nil
 }
 
-// toVerify returns checkpoint id, or all if that is 0.
-func (d *Desk) toVerify(id uint64) []*pb.Checkpoint {
-	return slices.DeleteFunc(slices.Clone(d.cat.Checkpoints), func(k *pb.Checkpoint) bool { return !d.confirmer.Visible(k) || id != 0 && k.Record.Id != id })
+// toVerify returns the checkpoints that a command means.
+func (d *Desk) toVerify(command *pb.Command) []*pb.Checkpoint {
+	return slices.DeleteFunc(slices.Clone(d.cat.Checkpoints), func(k *pb.Checkpoint) bool {
+		return !d.confirmer.Visible(k) || command.Id != 0 && k.Record.Id != command.Id || command.Last && !d.leavesWithAgents(k)
+	})
+}
+
+// leavesWithAgents reports whether k is to be read back before the nodes drop it, and some of its last copies are in a diskless agent's memory.
+func (d *Desk) leavesWithAgents(k *pb.Checkpoint) bool {
+	return k.Durable() && d.collector.ReadsBack(k.Record.Id) && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool {
+		holders := d.copies.Holders(b)
+		return len(holders) > 0 && !slices.ContainsFunc(holders, func(h copies.Held) bool { return !h.Node.Hello().Diskless })
+	})
 }

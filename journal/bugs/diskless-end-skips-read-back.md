@@ -1,0 +1,13 @@
+# A diskless job ended without reading its last pin back
+
+Script: `diskless-end-skips-read-back`. A model found it.
+
+**How it showed.** A diskless job pinned one of its last steps, and the store kept a wrong byte of it. `kedge run` ended the agents, and with them the only good copies, and gave 0.
+
+**Cause.** A pin was read back only when retention let its copies go. On diskless nodes the agents' end drops them too.
+
+**Fix.** After its last drain, `kedge run` has those pins and checkpoints of the rule verified, which mends them. That comes after the drain, so it cannot cost one. It gives way to a signal, to a deadline that leaves less than a drain's time, and to a store that stands still, and the log then says that it was not done.
+
+**Test.** The script.
+
+**Cost.** A diskless allocation whose last saves include such a checkpoint lasts a drain's time longer for each. A stop at the deadline leaves no time for it, since the job would otherwise lose that much work in each allocation. Keepers, and agents that have lost their launcher, do not read back at their end.
