@@ -103,14 +103,14 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 			s.Reconsider(result, status)
 		}
 		if result.Outcome != Finished {
-			r.readBack(ctx)
+			readBack(ctx, r)
 			return nil
 		}
 	}
 	if result.Durable, err = r.drain(ctx, r.Clean); err != nil {
 		return err
 	}
-	r.readBack(ctx)
+	readBack(ctx, r)
 	status, err := r.tellingStatus(ctx)
 	if err != nil {
 		return fmt.Errorf("it is not known whether the last checkpoint and every pin are durable: %w", err)

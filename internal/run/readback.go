@@ -15,7 +15,7 @@ import (
 
 // readBack has the pins and the rule's checkpoints read back, and mended, while diskless agents still have copies of them.
 // It follows the last drain, and gives way to a signal and to the deadline, since all is durable by then.
-func (r *runner) readBack(ctx context.Context) {
+func readBack(ctx context.Context, r *runner) {
 	diskless := func(n *pb.NodeStatus) bool { return n.Up && n.Hello.GetDiskless() }
 	if r.site.agents == nil || !slices.ContainsFunc(r.last.GetNodes(), diskless) || !facts.HeldBy(r.last, r.site.allocation) {
 		return
@@ -24,7 +24,7 @@ func (r *runner) readBack(ctx context.Context) {
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
-		stop(r.watchReadBack(reading))
+		stop(watchReadBack(reading, r))
 	}()
 	err := ask(reading, r.Store, &pb.Command{Verb: pb.Command_VERIFY, Last: true})
 	if err != nil {
@@ -37,7 +37,7 @@ func (r *runner) readBack(ctx context.Context) {
 }
 
 // watchReadBack returns why the read-back has to end early, or nil once ctx has ended.
-func (r *runner) watchReadBack(ctx context.Context) error {
+func watchReadBack(ctx context.Context, r *runner) error {
 	var headway facts.Headway
 	deadline := cmp.Or(r.stopsBy, r.Deadline) // the scheduler may have moved it
 	margin := min(waits.MaxMargin, time.Until(deadline)/2)
