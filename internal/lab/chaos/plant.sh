@@ -82,7 +82,7 @@ plant output-not-cut outputs 15 client/c/outputs/rewind.c 's/append_version(&p, 
 plant output-begun-anew outputs 15 client/c/outputs/versions.c 's/b->t.mark.bytes > 0 ? kdg_copy_marked/b->t.earlier.count == 0 ? kdg_copy_marked/'
 plant one-copy-listed diskless-tight 8 internal/control/coordinator/confirm/reportable.go 's/ && !k.SingleCopy()//'
 plant kept-has-one-copy diskless-repair "the checkpoint to outlast" internal/control/coordinator/copies/health.go 's/Pared || k.SingleCopy()/Pared || k.Saved()/'
-plant lacking-rank-outvoted set-up "one set-up on all ranks" internal/control/coordinator/recall/recall.go 's/Recalled: !total.Lacking/Recalled: true/'
+plant lacking-rank-outvoted set-up "one set-up on all ranks" internal/control/coordinator/recall/votes.go 's/Recalled: !total.Lacking/Recalled: true/'
 plant good-node-blamed bad-node "no blame for the program" internal/launch/blame/judge.go 's/if d.State, v.Nodes = state, append/if d.State, v.Nodes = min(state, pb.Blame_BLAMED), append/'
 plant sick-rack-kept grey-loss-5 "the job stayed" internal/launch/supervisor/sick.go 's/if len(groups) == 0 {/if true {/'
 plant sick-rack-replaced-one-by-one grey-loss-5-large-rack "relaunches for the sickness" internal/launch/supervisor/sick.go 's/append(names, group...)/append(names, group[:min(1, len(group))]...)/'
