@@ -74,7 +74,7 @@ func (r *runner) reportEnd(ctx context.Context, result Result, err error) {
 	ctx = context.WithoutCancel(ctx)
 	signals := r.signalsSoFar()
 	requeued := r.Requeue && result.Requeue
-	asked := result.Halted || len(signals) > 0 && isRequest(signals[0])
+	asked := result.Halted || len(signals) > 0 && isRequest(signals[0]) && !r.stray
 	movedOn := result.Keepers == "" && (result.Ousted || result.Elsewhere || result.Heir != "")
 	goesOn := requeued || r.TakeOver && !r.launched && result.Keepers == "" || r.chain.isFollowed() // in the next allocation, or in the one that has the job
 	stranded := r.Requeue && result.Outcome == Stopped && !result.Requeue && !asked && !movedOn && !r.chain.isFollowed()

@@ -136,7 +136,7 @@ func (c *chain) heed(ctx context.Context, d supervisor.Decision, h supervisor.Hi
 	if d.Dismiss {
 		c.later(func() { c.takeBack(ctx) })
 	}
-	c.gotOn = c.gotOn || h.Launches > 0 && facts.Progressed(h.Before, h.Last)
+	c.gotOn = c.gotOn || h.Launches > 0 && facts.Advanced(h.Before, h.Last)
 	if d.Summon {
 		end, gotOn := c.runner.site.limit.End(), c.gotOn
 		c.stocked = true
@@ -215,8 +215,8 @@ func (c *chain) takeBack(ctx context.Context) {
 func (c *chain) heedSignals(ctx context.Context) {
 	for heeded := 0; rpc.Sleep(c.acting, waits.LookEvery); {
 		signals := c.runner.signalsSoFar()
-		if i := slices.IndexFunc(signals[heeded:], isRequest); i >= 0 {
-			if at, asked := slurm.EndedByPerson(c.acting, patience(&c.runner.Config, nil), signals[heeded+i], *c.runner.signalled.Load()); asked {
+		if slices.ContainsFunc(signals[heeded:], isRequest) {
+			if at, asked := slurm.EndedByPerson(c.acting, patience(&c.runner.Config, nil), signals, *c.runner.signalled.Load()); asked {
 				c.close(ctx, c.own.Allocation+wasCancelled, at)
 				return
 			}
@@ -286,9 +286,8 @@ func (c *chain) end(ctx context.Context, result Result, err error) {
 	r := c.runner
 	failed := err != nil && r.launched && result.Outcome != Stopped
 	at, asked := time.Now(), false
-	signals := r.signalsSoFar()
-	if i := slices.IndexFunc(signals, isRequest); i >= 0 && !result.Requeue {
-		at, asked = slurm.EndedByPerson(ctx, patience(&r.Config, r.emit), signals[i], *r.signalled.Load())
+	if slices.ContainsFunc(r.signalsSoFar(), isRequest) && !result.Requeue && !r.stray {
+		at, asked = slurm.EndedByPerson(ctx, patience(&r.Config, r.emit), r.signalsSoFar(), *r.signalled.Load())
 	}
 	barren := c.countBarren(ctx, result)
 	switch {

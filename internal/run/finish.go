@@ -76,7 +76,7 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 	defer cancel()
 	r.starved = result.Starved
 	if r.Requeue && result.Outcome == Stopped && !result.Requeue && !result.Halted && len(r.signalsSoFar()) > 0 {
-		result.Requeue = slurm.IsNoCancel(ctx, r.signalsSoFar()[0])
+		result.Requeue = slurm.WasPreemptedAtOnce(ctx)
 	}
 	if r.Requeue && result.Requeue {
 		go r.requeueAtTerm(ctx, *result)

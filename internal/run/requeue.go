@@ -25,6 +25,17 @@ func (r *runner) lookForHalt(ctx context.Context, result *Result) {
 	result.HeedHalt(answer.GetStatus().GetHaltUnixMs(), answer.GetStatus().GetHalts())
 }
 
+// heedStraySignals reports whether the job has been stopped only by signals that no person has sent, and then judges its requeue anew.
+func heedStraySignals(ctx context.Context, r *runner, result *Result) bool {
+	stopped := r.Requeue && result.Outcome == Stopped && !result.Requeue && !result.Halted && result.Heir == "" && !result.Ousted
+	if signals := r.signalsSoFar(); !stopped || !slices.Contains(signals, os.Signal(syscall.SIGTERM)) || !slurm.AreStray(ctx, patience(&r.Config, r.emit), signals) {
+		return false
+	}
+	result.HeedStraySignal()
+	result.HeedHalt(r.halt.Load(), r.last.GetHalts())
+	return true
+}
+
 // lookForStoredHalt is for when the agents have ended. It finds a halt that went to a leader which this process could not reach.
 func (r *runner) lookForStoredHalt(ctx context.Context, result *Result) {
 	if r.Requeue && result.Requeue {

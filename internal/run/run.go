@@ -177,6 +177,7 @@ func (r *runner) runInAllocation(ctx context.Context) (Result, error) {
 	} else {
 		result, err = r.runOnceStoreAnswers(ctx)
 	}
+	r.stray = heedStraySignals(ctx, r, &result)
 	r.lookForStoredHalt(ctx, &result)
 	result, err = r.leave(ctx, result, err)
 	if ctx.Err() == nil {

@@ -45,6 +45,7 @@ type runner struct {
 
 	leg leg
 
+	stray    bool // it was stopped by a signal that no person has sent
 	launched bool
 	starved  bool // the job has waited out NodeWait, so its drain does not wait for nodes again
 

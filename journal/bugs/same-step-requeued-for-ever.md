@@ -6,4 +6,4 @@ Script: `test/privileged/slurm/same-step-requeued-for-ever.sh`. A model found it
 
 **Cause.** The requeue compared IDs, where the count of crashes already had a rule that looks at steps.
 
-**Fix.** Both now use that rule: one new checkpoint of the same step is no progress. The allocation is not requeued, and `gave-up` is sent. A program that gives all its checkpoints one step must save twice in an allocation to be requeued.
+**Fix.** A new checkpoint of the same step is now no progress, and [neither are two](same-step-twice-requeued-for-ever.md). The allocation is not requeued, and `gave-up` is sent. A program that gives all its checkpoints one step must save three times in an allocation to be requeued.

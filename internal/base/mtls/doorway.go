@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// idleAfter is how long a peer may leave its turn in a handshake unused, while others wait for its place.
+	// idleAfter is how long a peer may leave its turn in a handshake unused, less the time for which another has waited for its place.
+	// So however many are idle, the queue moves fast enough for nobody to wait much longer than this.
 	idleAfter = 2 * time.Second
 	// sweepEvery also lets a newcomer's first message be answered before it is judged.
 	sweepEvery = 100 * time.Millisecond
@@ -46,14 +47,17 @@ func (d *Doorway) Enter(ctx context.Context, conn net.Conn) (leave func()) {
 		case <-ctx.Done():
 			return func() {}
 		case <-time.After(sweepEvery):
-			d.closeIdle()
+			waited, _ := sinceSent(conn)
+			d.closeIdle(max(sweepEvery, idleAfter-waited))
 		}
 	}
 }
 
-func (d *Doorway) closeIdle() {
+// closeIdle leaves those that have bytes unread. It is then this end's turn, so a busy listener blames nobody.
+func (d *Doorway) closeIdle(patience time.Duration) {
 	d.inside.Range(func(key, entered any) bool {
-		if conn := key.(net.Conn); time.Since(entered.(time.Time)) >= sweepEvery && awaited(conn) >= idleAfter {
+		conn := key.(net.Conn)
+		if idle, unread := sinceSent(conn); time.Since(entered.(time.Time)) >= sweepEvery && !unread && idle >= patience {
 			conn.Close()
 		}
 		return true

@@ -8,20 +8,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// awaited returns how long it has been the peer's turn: since this end last sent, or else since the connection was made,
-// which includes its time in the kernel's queue. With bytes unread it is this end's turn, so a busy listener blames nobody.
-func awaited(conn net.Conn) (d time.Duration) {
+// sinceSent returns how long ago this end last sent, or else the connection was made, which includes its time in the kernel's queue.
+func sinceSent(conn net.Conn) (d time.Duration, unread bool) {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
-		return 0
+		return 0, false
 	}
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			unread, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && unread == 0 {
-				d = time.Duration(info.Last_data_sent) * time.Millisecond
+			bytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				d, unread = time.Duration(info.Last_data_sent)*time.Millisecond, bytes > 0
 			}
 		})
 	}
-	return d
+	return d, unread
 }

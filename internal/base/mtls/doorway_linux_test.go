@@ -30,7 +30,7 @@ func TestOnlyAPeerThatLeavesItsTurnUnusedMakesWay(t *testing.T) {
 
 			d := &Doorway{places: make(chan struct{}, 1)}
 			defer d.Enter(t.Context(), conn)()
-			require.Eventually(t, func() bool { return c.sent > c.read || awaited(conn) > idleAfter }, time.Minute, sweepEvery)
+			require.Eventually(t, func() bool { idle, _ := sinceSent(conn); return idle > idleAfter }, time.Minute, sweepEvery)
 			ctx, cancel := context.WithTimeout(t.Context(), idleAfter+time.Second)
 			defer cancel()
 			d.Enter(ctx, peer)

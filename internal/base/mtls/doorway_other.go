@@ -7,5 +7,5 @@ import (
 	"time"
 )
 
-// awaited is never long: agents, which listen, run only on Linux.
-func awaited(net.Conn) time.Duration { return 0 }
+// sinceSent is never long: agents, which listen, run only on Linux.
+func sinceSent(net.Conn) (d time.Duration, unread bool) { return 0, false }

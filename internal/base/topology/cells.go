@@ -30,22 +30,20 @@ func headed(text string) *sheet {
 			return s
 		}
 	}
+	// A word that is not known may be part of another's heading, and its column may have several words or none.
 	lined, spaced := below(matched(text, phrase)), below(matched(text, word))
-	switch {
-	case spaced == nil, lined != nil && (lined.misfit() == nil || len(lined.header) != len(spaced.header)):
-		return lined
-	case lined == nil && spaced.header.hasUnknownBefore(spaced.header.lastUsed()):
-		return nil // a word that is not known may be part of another's heading
+	if spaced != nil && spaced.header.isAllKnown() && (lined == nil || lined.misfit() != nil) {
+		return spaced
 	}
-	return spaced
+	return lined
 }
 
 func (h header) lastUsed() int {
 	return slices.Max(slices.Concat(h.hosts(), h.columns(rackHeading), h.columns(widerHeading)))
 }
 
-func (h header) hasUnknownBefore(column int) bool {
-	return len(h.hosts())+len(h.columns(rackHeading))+len(h.columns(widerHeading)) <= column
+func (h header) isAllKnown() bool {
+	return len(h.hosts())+len(h.columns(rackHeading))+len(h.columns(widerHeading)) == len(h)
 }
 
 // below looks for a header among the first records.

@@ -50,7 +50,7 @@ func TestWiderDomainsInFiles(t *testing.T) {
 		"Node,Serial #,Rack #,Notes\nn01,#7,1,\"see #2,\nbelow\"\nn02,#8,2,don't reboot\nn03,#9,2,19\" wide": "2",
 		"Node  IP Address  Rack  Slot\nn02   10.1.0.2    r1    2":                                            "r1",
 		"Node  Serial No  Rack  Model\nn02   x7         r1    Dell R740":                                     "r1",
-		"Node  Serial  Rack\nn02   x7      r1\nn12345 x8     r2":                                             "r1",
+		"Node  Rack  Row\nn02   r1    a\nn12345 r2 b":                                                        "a r1",
 		"node\t\track\tslot\nn02\t\tr1\t5\na-longer-name\tr1\t\t6":                                           "r1",
 	} {
 		got, err := pathOf(t, text)
@@ -80,6 +80,11 @@ func TestDoubtfulColumnsAreRefused(t *testing.T) {
 		"node,row,rack\nn01,a,r1\nn02,a,r1 # new":                                "number sign",
 		"n01,Rack #1\nn02,Rack #2":                                               "number sign",
 		"n01,Rack #A\nn02,Rack #B":                                               "number sign",
+		"node,rack,row # from facilities\nn02,r1,a":                              "number sign",
+		"Node  Serial  Rack  Slot  Model\nn02           r1    2     Dell R740":   "line 2 has 4 cells",
+		"Node\t\tSerial\tRack\tModel\nn02\t\t\tr1\tDell R740":                    "line 2 has 3 cells",
+		"Node  Rack Unit  Location\nn02   5          Room 1":                     "add a header",
+		"Node Rack Row Model\nn02 r1 Dell R740":                                  "separate the columns with commas",
 		"node,rack,circuit\nn01,r1,p1\nn02,r1,p2":                                "r1 has more than one circuit",
 		"node,rack,row\nn01,r1,a\nn02,r2,":                                       "line 3: column 3 is empty",
 		"node,rack,row\nn01,n02,r1,a":                                            "line 2",

@@ -55,6 +55,16 @@ func (h header) only(what string, columns []int) error {
 	return fmt.Errorf("the columns %q and %q could both have the %s: remove or rename one, %s", h[columns[0]], h[columns[1]], what, twoColumns)
 }
 
+// checkComments fails if a heading goes on after a number sign, which would hide a known one.
+func (h header) checkComments() error {
+	for _, name := range h {
+		if _, rest, _ := strings.Cut(name, "#"); rest != "" && !strings.HasPrefix(name, "#") {
+			return fmt.Errorf("the number sign in the heading %.80q could begin a comment: put a comment on a line of its own", name)
+		}
+	}
+	return nil
+}
+
 // sheet is a table with a header.
 type sheet struct {
 	header  header
@@ -78,7 +88,7 @@ func (s *sheet) misfit() error {
 // read hands each host to found, with its location.
 func (s *sheet) read(found func(host string, at Location)) error {
 	hosts, racks, wider := s.header.hosts(), s.header.columns(rackHeading), s.header.columns(widerHeading)
-	if err := cmp.Or(s.header.only("hosts", hosts), s.header.only("racks", racks), s.misfit()); err != nil {
+	if err := cmp.Or(s.header.checkComments(), s.header.only("hosts", hosts), s.header.only("racks", racks), s.misfit()); err != nil {
 		return err
 	}
 	rack := racks[0]

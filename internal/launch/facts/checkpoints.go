@@ -98,6 +98,16 @@ func Progressed(before, after *pb.Status) bool {
 	return fresh > 1 || fresh == 1 && (old == nil || Newest(after).GetStep() != old.Step)
 }
 
+// Advanced reports whether an allocation has got the job further, and has not just saved the step that it began with.
+// A program may give all its checkpoints one step, so any saves count beyond the two that it may make as it resumes and stops.
+func Advanced(first, last *pb.Status) bool {
+	old, newest := Newest(first), Newest(last)
+	if newest.GetId() <= old.GetId() || old == nil || newest.Step != old.Step {
+		return newest.GetId() > old.GetId()
+	}
+	return last.Totals.GetSaved() > first.Totals.GetSaved()+2 || last.Totals.GetSaved() < first.Totals.GetSaved()
+}
+
 // Describe names checkpoints for the log.
 func Describe(checkpoints ...*pb.CheckpointInfo) string {
 	names := make([]string, len(checkpoints))

@@ -76,7 +76,7 @@ func (s standing) fate(restarts int) turns.Fate {
 
 // EndedByPerson reports whether a signal that came at some time is known to be a person's wish that this job end, and when that was given.
 // It is not if Slurm has requeued or preempted the job, or its time is up.
-func EndedByPerson(ctx context.Context, p Patience, signal os.Signal, signalled time.Time) (time.Time, bool) {
+func EndedByPerson(ctx context.Context, p Patience, signals []os.Signal, signalled time.Time) (time.Time, bool) {
 	ctx, cancel := context.WithTimeout(ctx, p.Limit)
 	defer cancel()
 	var job standing
@@ -88,7 +88,7 @@ func EndedByPerson(ctx context.Context, p Patience, signal os.Signal, signalled 
 	if job.ended && job.endsAt > 0 {
 		signalled = time.Unix(job.endsAt, 0)
 	}
-	return signalled, err == nil && !job.requeued && !timedOut && !inGrace && !job.explains(signal)
+	return signalled, err == nil && !job.requeued && !timedOut && !inGrace && !job.preemptedAtOnce() && !job.areStray(signals)
 }
 
 // Waiting returns those of some jobs that are in the queue, or are on their way in or out of it.

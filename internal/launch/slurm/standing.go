@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"halyard.example/kedge/internal/base/topology"
+	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
@@ -123,18 +124,29 @@ func (s standing) preemptedAtOnce() bool {
 	return s.ending && s.preemptedAt > 0 && s.endsAt <= s.preemptedAt
 }
 
-// explains reports whether a signal that asks for a stop is no person's. A preemption with no grace time sends those of a scancel.
-// Slurm marks a job as ending before it signals it for a cancel, so a SIGTERM in one that runs on is a daemon's, or a node's shutdown.
-func (s standing) explains(signal os.Signal) bool {
-	return s.preemptedAtOnce() || s.running && signal == syscall.SIGTERM
-}
-
-// IsNoCancel reports whether Slurm shows that.
-func IsNoCancel(ctx context.Context, signal os.Signal) bool {
+// WasPreemptedAtOnce reports whether a preemption with no grace time is ending the job. Its signals are those of a scancel.
+func WasPreemptedAtOnce(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 	defer cancel()
 	job, _ := askStanding(ctx) // the drain cannot wait for an answer
-	return job.explains(signal)
+	return job.preemptedAtOnce()
+}
+
+// areStray reports whether the signals that ask for a stop are a daemon's, or a node's shutdown. Slurm marks a job as ending before it signals it for a cancel.
+func (s standing) areStray(signals []os.Signal) bool {
+	return s.running && !slices.ContainsFunc(signals, func(signal os.Signal) bool { return signal != syscall.SIGTERM && !supervisor.WarnsOfLimit(signal) })
+}
+
+// AreStray reports whether Slurm shows that.
+func AreStray(ctx context.Context, p Patience, signals []os.Signal) bool {
+	ctx, cancel := context.WithTimeout(ctx, p.Limit)
+	defer cancel()
+	var job standing
+	_ = p.insist(ctx, func(ctx context.Context) (err error) { // with no answer, it is not known to run
+		job, err = askStanding(ctx)
+		return err
+	})
+	return job.areStray(signals)
 }
 
 // WasRequeued reports whether Slurm says that the job has gone on to another allocation.

@@ -131,7 +131,7 @@ func noteOutage(s *supervisor) {
 	if s.phase == running || s.phase == blaming {
 		ran, _ := s.evidence().endings()
 		restoring := s.narrator.resumed == 0 && (s.Watched || !ran) && facts.LastSaved(s.before) != nil
-		s.lackedStore = restoring && (s.lackedStore || missesStore(s.Status))
+		s.lackedStore = restoring && (s.lackedStore || missesStore(s.Status) && (s.Watched || s.run() != nil))
 	}
 }
 

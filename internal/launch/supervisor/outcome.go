@@ -45,9 +45,10 @@ func (s *supervisor) settle() {
 	}
 	s.result.Launches, s.result.began = s.launches, facts.Newest(s.first)
 	s.result.earlierHalt, s.result.earlierHalts = s.stop.earlierHalt, s.stop.earlierHalts
+	s.result.advanced = s.launches > 0 && facts.Advanced(s.first, s.last)
 	s.giveBack()
 	// An allocation too short to get anywhere would be requeued for ever.
-	if s.result.Requeue && !s.result.Starved && !s.stop.cutShort && !s.lackedStore && s.Status != nil && (s.launches == 0 || !facts.Progressed(s.first, s.Status)) {
+	if s.result.Requeue && !s.result.Starved && !s.stop.cutShort && !s.lackedStore && s.Status != nil && !s.result.advanced {
 		s.result.Requeue, s.result.barren = false, "; it saved no checkpoint"
 		if s.launches > 0 && facts.Newest(s.Status).GetId() > s.result.began.GetId() {
 			s.result.barren += " of a later step"

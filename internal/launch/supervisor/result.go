@@ -44,6 +44,7 @@ type Result struct {
 	lastKept     bool               // that checkpoint is durable, though the job was taken back from it
 	missed       []int64            // the steps of pins that were skipped
 	barren       string             // the part of Reason that says why it is not requeued
+	advanced     bool               // it has saved a later step
 	began        *pb.CheckpointInfo // the newest checkpoint at the first launch
 }
 
@@ -77,6 +78,14 @@ type Event struct {
 
 // IsBarren reports whether the allocation has run out of time with no later step saved.
 func (r Result) IsBarren() bool { return r.barren != "" }
+
+// HeedStraySignal takes in that nobody has asked for the stop. It then counts as one for time.
+func (r *Result) HeedStraySignal() {
+	if r.Requeue = r.advanced; !r.advanced {
+		r.barren = "; it saved no later step"
+		r.Reason += r.barren
+	}
+}
 
 // CreditLastSave takes back that an allocation saved nothing, if its save ended during the last drain.
 func (r *Result) CreditLastSave() {
