@@ -6,7 +6,7 @@ Script: `hung-old-manifest-bars-start`. A model found it.
 
 **Cause.** The two copies were read in turn under one time limit, so the second was never tried, and nor was the test of whether that file failed alone.
 
-**Fix.** The second copy of a manifest or a log entry is asked for once the first has taken 0.5 s. A manifest or a directory that no restore needs has its own limit for each of three tries, and counts as unread if it fails them while the log can be read. That limit is 5 s of silence, or four times what the log has just taken, so a store that is slow throughout loses nothing. The claimant renews its lease meanwhile, or the agents would take the epoch from each other for ever.
+**Fix.** The second copy of a manifest or a log entry is asked for once the first has taken 0.5 s. A manifest or a directory that no restore needs has its own limit for each of three tries, and counts as unread if it fails them while the log can be read. That limit is 5 s of silence, or four times what the log has just taken, so a store that is slow throughout loses nothing. [Only a start is that hasty](slow-old-pin-called-lost.md). The claimant renews its lease meanwhile, or the agents would take the epoch from each other for ever.
 
 **Test.** The script, `hung-old-manifests-outlast-lease`, and `TestAnOldManifestThatHangsCostsOnlyItself`.
 

@@ -6,7 +6,7 @@ Script: `lost-month-gives-0`. A model found it.
 
 **Cause.** Only what the store had never had counted as owed. One that was marked lost before it got there was not even kept in the list.
 
-**Fix.** A lost checkpoint that the rule names by its step stays listed and owed, until it is found, made again or given up with `kedge unpin`. An unread one counts too, since nothing says that it is no month. The last drain also waits for such a checkpoint's bad files to be written again, if the nodes can.
+**Fix.** A lost checkpoint that the rule names by its step stays listed and owed, until it is found, made again or given up with `kedge unpin`. An unread one goes by [the step in the store log](purged-plain-checkpoint-fails-job.md). The last drain also waits for such a checkpoint's bad files to be written again, if the nodes can.
 
 **Test.** The script, and `TestALostMonthIsNamedUntilItIsGivenUp`.
 

@@ -26,6 +26,7 @@ func (c editor) numberNextLedger() {
 		if k.InStore() {
 			entry.Durable = append(entry.Durable, &pb.DurableEntry{
 				Id: k.Record.Id, Dir: k.Dir, Lost: k.Lost() || k.Health.NoManifest, LostBundle: k.Health.LostBundle, Bad: slices.Clone(k.Health.Bad), PassedOver: k.PassedOver, StoredBytes: k.StoredBytes,
+				Step: stepOf(c.Stored, k),
 			})
 		} else if k.Dir != "" {
 			entry.Unfinished = append(entry.Unfinished, &pb.Unfinished{Id: k.Record.Id, Dir: k.Dir})
@@ -39,6 +40,16 @@ func (c editor) numberNextLedger() {
 	}
 	entry.Tombstones = slices.Clone(c.Next.Tombstones)
 	c.Pending, c.PendingVersion, c.NextChanged = entry, c.Version, false
+}
+
+// stepOf returns the step of k, which the store log may know even if k is unread, or else nil.
+func stepOf(log *pb.Ledger, k *pb.Checkpoint) *int64 {
+	if !Unread(k) {
+		return proto.Int64(k.Record.Step)
+	} else if i := slices.IndexFunc(log.Durable, func(d *pb.DurableEntry) bool { return d.Id == k.Record.Id }); i >= 0 {
+		return log.Durable[i].Step
+	}
+	return nil
 }
 
 func (c editor) markStored() {

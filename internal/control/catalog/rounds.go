@@ -73,11 +73,11 @@ func linesOf(checkpoints []*pb.Checkpoint, byName bool) []line {
 		byStep := false
 		for _, v := range namesOf(k) {
 			if l, has := lines[v.Name]; has {
-				lines[v.Name], byStep = append(l, point{k, v.Number}), byStep || v.Number == k.Record.Step
+				lines[v.Name], byStep = append(l, point{Checkpoint: k, step: v.Number}), byStep || v.Number == k.Record.Step
 			}
 		}
 		if !byStep {
-			rest = append(rest, point{k, k.Record.Step})
+			rest = append(rest, point{k, k.Record.Step, Unread(k)})
 		}
 	}
 	return append(slices.Collect(maps.Values(lines)), rest)

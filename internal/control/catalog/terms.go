@@ -37,7 +37,8 @@ type line []point
 
 type point struct {
 	*pb.Checkpoint
-	step int64
+	step     int64
+	unplaced bool // nothing says which period it is of, since it is unread
 }
 
 // firsts is Catalog.firsts for one line. One that does not count stays beside the one that
@@ -50,8 +51,7 @@ func (l line) firsts(term retention.Term, mostAbandoned int, counts, abandoned f
 	}
 	for _, k := range l {
 		switch {
-		// Nothing says which period an unread one is of.
-		case Unread(k.Checkpoint) || !samePeriod(counted, k) && (!abandoned(k.Checkpoint) || !samePeriod(passed, k)):
+		case k.unplaced || !samePeriod(counted, k) && (!abandoned(k.Checkpoint) || !samePeriod(passed, k)):
 			all = append(all, k)
 		case all[len(all)-1] == counted && goesOnWithRound(k.Record, counted.Record) && counts(k.Checkpoint):
 			all[len(all)-1] = k
@@ -64,14 +64,14 @@ func (l line) firsts(term retention.Term, mostAbandoned int, counts, abandoned f
 	}
 	newest := counted
 	overtaken := func(k point) bool {
-		return newest.Checkpoint != nil && newest.Record.Id > k.Record.Id && !IsRollback(newest.Checkpoint) && !Unread(k.Checkpoint) &&
+		return newest.Checkpoint != nil && newest.Record.Id > k.Record.Id && !IsRollback(newest.Checkpoint) && !k.unplaced &&
 			term.Period(newest.Record.ClockMs, newest.step) >= term.Period(k.Record.ClockMs, k.step)
 	}
 	periods, left, earlier := 0, 0, false
 	for _, k := range slices.Backward(all) {
 		// The oldest period may have an earlier one that does not count yet, as between its manifest and its log entry.
 		// An unread one may be that, unless one of an earlier period comes after it.
-		if periods == term.Count && (abandoned(k.Checkpoint) || !samePeriod(counted, k) && (earlier || !Unread(k.Checkpoint))) {
+		if periods == term.Count && (abandoned(k.Checkpoint) || !samePeriod(counted, k) && (earlier || !k.unplaced)) {
 			earlier = earlier || !abandoned(k.Checkpoint)
 			continue
 		}
@@ -112,26 +112,35 @@ func (c Policy) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
 }
 
 // lostBy returns the lost checkpoints that the rule names by their steps, but for those that the operator has given up, or the job has made again.
+// An unread one goes by the step that the store log has for it. Without that, or where each name has its own steps, it is not known to be named.
 func (c Policy) lostBy(rule retention.Rule, whole Whole) (ids []uint64) {
 	lost := func(k *pb.Checkpoint) bool { return k.Lost() || k.Durable() && !whole(k) }
-	if !slices.ContainsFunc(c.Checkpoints, lost) {
+	if !slices.ContainsFunc(c.Checkpoints, lost) || !slices.ContainsFunc(rule.Terms, func(t retention.Term) bool { return t.Steps != 0 }) {
 		return nil
 	}
-	abandoned := c.cat().Abandoned()
-	among := func(k *pb.Checkpoint) bool { return k.Saved() && !k.SingleCopy() && !abandoned(k) }
-	for _, term := range rule.Terms {
-		if term.Steps == 0 {
+	abandoned, byName := c.cat().Abandoned(), c.hasSeveralNames() && c.countsApart()
+	var placed []*pb.Checkpoint
+	steps, whollyKept := map[uint64]int64{}, map[int64]bool{}
+	for _, k := range c.Checkpoints {
+		if !k.Saved() || k.SingleCopy() || abandoned(k) || byName && Unread(k) {
 			continue
+		} else if step := stepOf(c.Stored, k); step != nil {
+			placed, steps[k.Record.Id], whollyKept[*step] = append(placed, k), *step, whollyKept[*step] || !lost(k)
 		}
-		for _, id := range c.firsts(term, among, func(k *pb.Checkpoint) bool { return !k.Lost() && whole(k) }, abandoned) {
-			k := c.cat().Find(id)
-			replaces := func(other *pb.Checkpoint) bool {
-				return among(other) && !lost(other) && other.Record.Step == k.Record.Step
+	}
+	for _, l := range linesOf(placed, byName) {
+		for i, k := range l {
+			if k.unplaced {
+				l[i] = point{Checkpoint: k.Checkpoint, step: steps[k.Record.Id]}
 			}
-			if lost(k) && !slices.Contains(c.Next.GivenUp, id) && (Unread(k) || !slices.ContainsFunc(c.Checkpoints, replaces)) {
-				ids = append(ids, id)
+		}
+		for _, term := range rule.Terms {
+			if term.Steps != 0 {
+				ids = append(ids, l.firsts(term, 0, func(k *pb.Checkpoint) bool { return !lost(k) && whole(k) }, abandoned)...)
 			}
 		}
 	}
-	return ids
+	return slices.DeleteFunc(ids, func(id uint64) bool {
+		return !lost(c.cat().Find(id)) || slices.Contains(c.Next.GivenUp, id) || whollyKept[steps[id]]
+	})
 }

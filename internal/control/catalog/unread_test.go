@@ -35,3 +35,28 @@ func TestNothingIsDeletedBecauseACheckpointCannotBeRead(t *testing.T) {
 		}
 	}
 }
+
+// Its neighbours go in time, and so does the month before it, so only its own step can tell.
+func TestAnUnreadCheckpointIsMissedOnlyIfTheRuleNamesItsStep(t *testing.T) {
+	for _, purged := range []int64{100, 110} {
+		j := newJob(retention.Rule{Last: 3, Terms: []retention.Term{{Steps: 100, Count: 3}}})
+		goOn := func(to int64) {
+			j.save(to-j.head.Step, 0)
+			j.drain()
+			j.drain()
+			j.collect()
+		}
+		var id uint64
+		for _, step := range []int64{100, 110, 120} {
+			if goOn(step); step == purged {
+				id = j.head.Id
+			}
+		}
+		delete(j.history, id)
+		for _, step := range []int64{130, 140, 200, 210, 300, 400, 500} {
+			j.reallocate()
+			goOn(step)
+			require.Equal(t, purged == 100 && step < 400, j.Policy().Retained(j.limits, notLost).Misses(id), "step %d, at step %d", purged, step)
+		}
+	}
+}

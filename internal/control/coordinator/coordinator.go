@@ -120,7 +120,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.keepers = keepers.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.tasks, c.inspector, c.work, c.attempts, c.collector)
 	c.recaller = recall.New(c.term, c.fleet, c.roles)
 	c.clock = timekeeper.New(c.term, c.fleet, c.runs, c.restores)
-	c.handover = handover.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.work, c.attempts, c.collector)
+	c.handover = handover.New(c.term, c.fleet, c.copies, c.confirmer, c.runs, c.tasks, c.work, c.attempts, c.collector, c.keepers)
 	c.storeLog = storelog.New(c.term, c.fleet, c.roles, c.confirmer, c.runs, c.copies, c.work, c.collector, c.clock)
 	c.sender = orders.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.tasks, c.attempts, c.restores, c.collector, c.recaller)
 	c.reporter = status.New(c.term, c.fleet, c.roles, c.copies, c.confirmer, c.runs, c.work, c.attempts, c.restores, c.collector, c.clock, c.storeLog, c.triage)

@@ -42,7 +42,7 @@ func (w *Watcher) claim(ctx context.Context, now time.Time) (View, error) {
 		// Hundreds of pins take long to read, so only the winner reads them, and it keeps the lease meanwhile.
 		var beats uint64
 		spare := catalog.NewSpare(w.SpareBundles)
-		cat, err = load(ctx, w.Store, claim, &spare, func(ctx context.Context) error {
+		cat, err = load(ctx, w.Store, claim, ledger.GlanceAtListed, &spare, func(ctx context.Context) error {
 			beats++
 			return ledger.Renew(ctx, w.Store, claim, &pb.Lease{Beat: beats, Addresses: []string{claim.Claimant}})
 		})
@@ -159,13 +159,13 @@ func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint
 
 // load returns the catalog with which claim's epoch starts. It calls beat, if set, after every few manifests.
 // If spare is set, the old records that do not fit in it are summarized as they are read.
-func load(ctx context.Context, st store.Store, claim *pb.Ledger, spare *catalog.Spare, beat func(context.Context) error) (cat catalog.Catalog, err error) {
+func load(ctx context.Context, st store.Store, claim *pb.Ledger, find ledger.Finder, spare *catalog.Spare, beat func(context.Context) error) (cat catalog.Catalog, err error) {
 	manifests := map[uint64]*pb.Record{}
 	var last *pb.Record
 	newestFirst := slices.Clone(claim.Durable)
 	slices.Reverse(newestFirst)
 	if err := readAll(ctx, st, newestFirst, beat, func(ctx context.Context, d *pb.DurableEntry) (*pb.Record, error) {
-		return ledger.FindListed(ctx, st, claim, d)
+		return find(ctx, st, claim, d)
 	}, func(d *pb.DurableEntry, record *pb.Record) {
 		if record == nil {
 			return

@@ -23,6 +23,7 @@ const lookEvery = 250 * time.Millisecond
 type Visitor struct {
 	watcher Watcher
 	skipped time.Time // the watcher's stillSince, for as long as the lease need not be waited out
+	unpins  uint64    // the checkpoint that the command unpins, perhaps because its manifest hangs
 }
 
 // NewVisitor returns a Visitor that has not looked at the store yet.
@@ -82,6 +83,9 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 			return 0, err
 		}
 		open = v.openEvenIfNew
+	}
+	if command.Verb == pb.Command_UNPIN {
+		v.unpins = command.Id
 	}
 	cat, err := open(ctx)
 	if err != nil {
@@ -175,7 +179,14 @@ func (v *Visitor) next(ctx context.Context) (catalog.Catalog, error) {
 	if err != nil {
 		return catalog.Catalog{}, err
 	}
-	return load(ctx, w.Store, claim, nil, nil)
+	return load(ctx, w.Store, claim, v.find, nil, nil)
+}
+
+func (v *Visitor) find(ctx context.Context, st store.Store, log *pb.Ledger, d *pb.DurableEntry) (*pb.Record, error) {
+	if d.Id == v.unpins {
+		return ledger.GlanceAtListed(ctx, st, log, d)
+	}
+	return ledger.FindListed(ctx, st, log, d)
 }
 
 // commit claims cat's epoch, and logs entries in it. The roster stays, for the next agents to wait for.

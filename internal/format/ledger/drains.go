@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -50,8 +51,17 @@ func Manifests(ctx context.Context, st store.Store, dir string) (ids []uint64, e
 	return slices.Compact(ids), err
 }
 
-// ManifestsBeside is Manifests, except that an old directory which no restore needs must not hold up the job. If that alone cannot be listed, it is unread.
+// ManifestsBeside is Manifests, except that an old directory which no restore needs is unread if it alone cannot be listed.
 func ManifestsBeside(ctx context.Context, st store.Store, log *pb.Ledger, dir string) (ids []uint64, unread bool, err error) {
+	return manifestsBeside(ctx, st, log, dir, recallPatience)
+}
+
+// glanceAtManifests is ManifestsBeside for a check that every start makes, and that concludes nothing from an unread directory.
+func glanceAtManifests(ctx context.Context, st store.Store, log *pb.Ledger, dir string) (ids []uint64, unread bool, err error) {
+	return manifestsBeside(ctx, st, log, dir, leastPatience)
+}
+
+func manifestsBeside(ctx context.Context, st store.Store, log *pb.Ledger, dir string, patience time.Duration) (ids []uint64, unread bool, err error) {
 	read := func(ctx context.Context) (err error) {
 		ids, err = Manifests(ctx, st, dir)
 		return err
@@ -59,7 +69,7 @@ func ManifestsBeside(ctx context.Context, st store.Store, log *pb.Ledger, dir st
 	drain, _ := parseDrain(dir)
 	needed := func(d *pb.DurableEntry) bool { return d.Dir == dir && d.Id >= log.Floor }
 	if drain.ID < log.Floor && !slices.ContainsFunc(log.Durable, needed) {
-		unread, err = readOld(ctx, st, read)
+		unread, err = readOld(ctx, st, patience, read)
 	} else {
 		err = read(ctx)
 	}
@@ -138,7 +148,7 @@ func Unlisted(ctx context.Context, st store.Store, entry *pb.Ledger) (unlisted [
 		if d.ID <= entry.ResetAt || slices.Contains(listed, d.Dir) {
 			continue
 		}
-		if ids, _, err := ManifestsBeside(ctx, st, entry, d.Dir); err != nil {
+		if ids, _, err := glanceAtManifests(ctx, st, entry, d.Dir); err != nil {
 			return nil, err
 		} else if len(ids) > 0 {
 			unlisted = append(unlisted, d)

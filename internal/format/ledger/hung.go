@@ -13,7 +13,10 @@ import (
 const (
 	// twinDelay is how long a file has before its twin is asked for too.
 	twinDelay = 500 * time.Millisecond
-	// A file that no restore needs gets leastPatience, or patienceFactor times as long as the store log has just taken.
+	// A file that no restore needs gets recallPatience on its first try, since it may be on its way from tape. With the later
+	// tries, that is within the limit on one piece of work on the store.
+	recallPatience = 100 * time.Second
+	// On a later try, or at a glance, it gets leastPatience, or patienceFactor times as long as the store log has just taken.
 	leastPatience  = 5 * time.Second
 	patienceFactor = 4
 )
@@ -50,12 +53,12 @@ func getTwins(ctx context.Context, st store.Store, key string) iter.Seq2[[]byte,
 }
 
 // readOld is for a read of what no restore needs. It reports whether that alone fails or hangs, while the store gives its log.
-func readOld(ctx context.Context, st store.Store, read func(context.Context) error) (unread bool, err error) {
+// The first try gets the given patience.
+func readOld(ctx context.Context, st store.Store, patience time.Duration, read func(context.Context) error) (unread bool, err error) {
 	var ended time.Time // the last try
 	try := func() error {
-		patience := leastPatience
 		if !ended.IsZero() {
-			patience = max(patience, patienceFactor*time.Since(ended))
+			patience = max(leastPatience, patienceFactor*time.Since(ended))
 		}
 		limited, cancel := store.WhileMoving(ctx, patience)
 		defer cancel()

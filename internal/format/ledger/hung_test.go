@@ -57,10 +57,35 @@ func TestAnOldManifestThatHangsCostsOnlyItself(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			record, err := FindListed(t.Context(), c.store, &pb.Ledger{Floor: 2}, &pb.DurableEntry{Id: 1, Dir: Dir(1, 1)})
+			record, err := GlanceAtListed(t.Context(), c.store, &pb.Ledger{Floor: 2}, &pb.DurableEntry{Id: 1, Dir: Dir(1, 1)})
 			require.NoError(t, err, name)
 			require.Equal(t, c.found, record != nil, name)
 			require.Less(t, time.Since(began), c.within, name)
 		})
 	}
+}
+
+func TestOnlyAGlanceMissesAnOldManifestThatIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, old := &pb.Ledger{Floor: 2}, &pb.DurableEntry{Id: 1, Dir: Dir(1, 1)}
+		record, err := FindListed(t.Context(), onTape{}, log, old)
+		require.NoError(t, err)
+		require.NotNil(t, record)
+		record, err = GlanceAtListed(t.Context(), onTape{}, log, old)
+		require.NoError(t, err)
+		require.Nil(t, record)
+
+		began := time.Now()
+		record, err = FindListed(t.Context(), sluggish{hangs: []string{"manifest-1", "manifest-1.copy"}}, log, old)
+		require.NoError(t, err)
+		require.Nil(t, record)
+		require.Less(t, time.Since(began), 2*time.Minute)
+	})
+}
+
+// onTape lists at once, and takes a minute to read a file.
+type onTape struct{ sluggish }
+
+func (onTape) Get(ctx context.Context, key string) ([]byte, error) {
+	return sluggish{latency: time.Minute}.Get(ctx, key)
 }

@@ -38,7 +38,7 @@ func matchJobMark(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 func matchRollbacks(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 	dirs := slices.Compact(slices.Sorted(slices.Values(Dirs(entry))))
 	return store.Each(st, len(dirs), func(i int) error {
-		ids, _, err := ManifestsBeside(ctx, st, entry, dirs[i])
+		ids, _, err := glanceAtManifests(ctx, st, entry, dirs[i])
 		drain, _ := parseDrain(dirs[i])
 		for _, id := range ids {
 			if id == drain.ID || id < BaseID(entry.Epoch) || Lists(entry, id) {
@@ -82,7 +82,7 @@ func matchDrains(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 		return err
 	}
 	for _, d := range entry.Durable {
-		if ids, unread, err := ManifestsBeside(ctx, st, entry, d.Dir); err != nil {
+		if ids, unread, err := glanceAtManifests(ctx, st, entry, d.Dir); err != nil {
 			return err
 		} else if !d.Lost && !unread && !slices.Contains(ids, d.Id) {
 			return mismatch("the store's log does not match its data: it lists " + d.Dir + ", which is missing, and not " + unlisted[0].Dir)

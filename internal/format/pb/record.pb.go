@@ -1569,6 +1569,7 @@ type DurableEntry struct {
 	StoredBytes   int64                  `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	LostBundle    uint64                 `protobuf:"fixed64,6,opt,name=lost_bundle,json=lostBundle,proto3" json:"lost_bundle,omitempty"` // with lost: the one of which no copy verified, if that was the cause
 	Bad           []uint32               `protobuf:"varint,60,rep,packed,name=bad,proto3" json:"bad,omitempty"`                          // the positions of bundles whose files were found missing or damaged, until they are written again
+	Step          *int64                 `protobuf:"varint,820,opt,name=step,proto3,oneof" json:"step,omitempty"`                        // for when the manifest cannot be read; absent up to release 0.7.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,6 +1651,13 @@ func (x *DurableEntry) GetBad() []uint32 {
 		return x.Bad
 	}
 	return nil
+}
+
+func (x *DurableEntry) GetStep() int64 {
+	if x != nil && x.Step != nil {
+		return *x.Step
+	}
+	return 0
 }
 
 // Unfinished is a checkpoint on its way into the store. Its manifest is written only once the log names it here.
@@ -2881,7 +2889,7 @@ const file_record_proto_rawDesc = "" +
 	"\x03run\x18< \x01(\x04R\x03run\x12\x12\n" +
 	"\x04more\x18= \x01(\bR\x04more\x12\x16\n" +
 	"\x06unlike\x18> \x03(\x04R\x06unlike\x12\x12\n" +
-	"\x04owed\x18? \x01(\bR\x04owed\"\xbb\x01\n" +
+	"\x04owed\x18? \x01(\bR\x04owed\"\xde\x01\n" +
 	"\fDurableEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\tR\x03dir\x12\x12\n" +
@@ -2891,7 +2899,9 @@ const file_record_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\x12\x1f\n" +
 	"\vlost_bundle\x18\x06 \x01(\x06R\n" +
 	"lostBundle\x12\x10\n" +
-	"\x03bad\x18< \x03(\rR\x03bad\".\n" +
+	"\x03bad\x18< \x03(\rR\x03bad\x12\x18\n" +
+	"\x04step\x18\xb4\x06 \x01(\x03H\x00R\x04step\x88\x01\x01B\a\n" +
+	"\x05_step\".\n" +
 	"\n" +
 	"Unfinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
@@ -3110,6 +3120,7 @@ func file_record_proto_init() {
 	file_atlas_proto_init()
 	file_timesheet_proto_init()
 	file_record_proto_msgTypes[8].OneofWrappers = []any{}
+	file_record_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -185,6 +185,7 @@ plant told-rank-overtaken control/coordinator/restores/newer.go 's/t.untold < ru
 
 packages=(./internal/control/catalog)
 plant unread-needs-nothing control/catalog/rounds.go 's/ || Unread(k))/)/' TestNothingIsDeletedBecauseACheckpointCannotBeRead
+plant unread-has-no-step control/catalog/ledger.go 's/return log.Durable\[i\].Step/return nil/' TestAnUnreadCheckpointIsMissedOnlyIfTheRuleNamesItsStep
 plant lost-round-end-goes control/catalog/rounds.go 's/(!earlier.Durable() || /(!Secure(earlier) || /' TestNothingIsDeletedBecauseACheckpointCannotBeRead
 
 packages=(./internal/control/cluster)

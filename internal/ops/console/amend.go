@@ -93,7 +93,11 @@ func (c *Console) carryOut(ctx context.Context, command *pb.Command) (*pb.Answer
 			c.remark("the store does not have it; if the rule names it and its nodes are gone, unpin it again while agents are running")
 			return &pb.Answer{Checkpoints: []*pb.CheckpointInfo{{Id: id, State: offStore}}}, nil
 		}
-		all, err := stored.List(ctx, c.client.Store())
+		list := stored.List
+		if command.Verb == pb.Command_UNPIN { // its manifest may hang
+			list = stored.Glance
+		}
+		all, err := list(ctx, c.client.Store())
 		return infos(slices.DeleteFunc(all, func(k *stored.Checkpoint) bool { return k.Info.Id != id })), timedOut(ctx, err)
 	}
 }

@@ -62,11 +62,25 @@ type Listing struct {
 // List returns the durable checkpoints, oldest first.
 func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 	listing, err := Read(ctx, st)
-	return slices.DeleteFunc(listing.Checkpoints, func(k *Checkpoint) bool { return !k.InStore() }), err
+	return listing.inStore(), err
 }
 
 // Read fails with errcode.Unsafe if the store's log does not match its data.
 func Read(ctx context.Context, st store.Store) (Listing, error) {
+	return read(ctx, st, ledger.FindListed)
+}
+
+// Glance is List, but waits only briefly for old manifests, and so may call a slow one lost.
+func Glance(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
+	listing, err := read(ctx, st, ledger.GlanceAtListed)
+	return listing.inStore(), err
+}
+
+func (l Listing) inStore() []*Checkpoint {
+	return slices.DeleteFunc(l.Checkpoints, func(k *Checkpoint) bool { return !k.InStore() })
+}
+
+func read(ctx context.Context, st store.Store, find ledger.Finder) (Listing, error) {
 	view, err := ledger.ReadView(ctx, st)
 	entry, err := used(view.Ledger, err)
 	if err != nil {
@@ -75,7 +89,7 @@ func Read(ctx context.Context, st store.Store) (Listing, error) {
 	var all []*Checkpoint
 	manifests := map[uint64]*pb.Record{}
 	for _, d := range entry.Durable {
-		r, err := ledger.FindListed(ctx, st, entry, d)
+		r, err := find(ctx, st, entry, d)
 		if err != nil {
 			return Listing{}, err
 		}

@@ -35,8 +35,14 @@ func (h *Handover) stepDonors() {
 	if h.mayGoBack() || h.cat.Cession != nil || h.dependence() != "" {
 		h.proofs.Close()
 		return
-	} else if !h.proofs.Hold(h.collector.ReadsBack) {
+	} else if !h.proofs.Hold(h.readsBack) {
 		return
+	}
+	for _, k := range h.cat.Checkpoints {
+		if id := k.Record.Id; h.proofs.Needed(k) && h.collector.ReadsBack(id) && !h.readsBack(id) {
+			h.term.Event(&pb.Event{Kind: "keep", Id: id, Step: k.Record.Step,
+				Detail: "the keepers lack room for its copies, so those go with the old nodes; its files in the store were seen but not read back, and `kedge verify` reads them"})
+		}
 	}
 	h.proofs.Close()
 	h.tell("the job no longer needs allocation " + strings.Join(h.cat.Next.Handover.Donors, ", "))
@@ -45,6 +51,12 @@ func (h *Handover) stepDonors() {
 	h.fleet.DismissOutsiders()
 	h.term.Log(&pb.Entry{Op: &pb.Entry_ReleaseDonors{ReleaseDonors: true}})
 	h.term.StepAgain()
+}
+
+// readsBack reports whether the donors stay until a checkpoint's files in the store have been read. That comes after the keepers' last drain,
+// so one of the rule's goes on its look alone if they have no room for it. A pin never goes so.
+func (h *Handover) readsBack(id uint64) bool {
+	return h.collector.Pinned(id) || h.collector.ReadsBack(id) && !h.keepers.Full()
 }
 
 // resumed reports whether the job runs here, and a relaunch would not have to read the store.

@@ -13,6 +13,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/confirm"
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
+	"halyard.example/kedge/internal/control/coordinator/keepers"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
@@ -32,6 +33,7 @@ type Handover struct {
 	work      *storework.Work
 	attempts  *attempts.Attempts
 	collector *collect.Collector
+	keepers   *keepers.Keepers
 
 	lobby
 	proofs   *storework.Proofs // once nothing else keeps the donors
@@ -43,9 +45,9 @@ type Handover struct {
 }
 
 // New returns the Handover of a new leader.
-func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirmer, ru *runs.Runs, ts *tasks.Tasks, wk *storework.Work, at *attempts.Attempts, co *collect.Collector) *Handover {
+func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirmer, ru *runs.Runs, ts *tasks.Tasks, wk *storework.Work, at *attempts.Attempts, co *collect.Collector, ke *keepers.Keepers) *Handover {
 	return &Handover{
-		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi, runs: ru, tasks: ts, work: wk, attempts: at, collector: co,
+		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi, runs: ru, tasks: ts, work: wk, attempts: at, collector: co, keepers: ke,
 		lobby: lobby{waiting: map[uint64]*pb.Hello{}, bids: map[string]*bid{}}, proofs: wk.NewProofs(),
 	}
 }

@@ -87,9 +87,12 @@ func (in *Inspector) FinishReread(job *storejob.ReadManifest) {
 	}
 }
 
-// StepSearches starts the checks that searches have queued.
+// StepSearches starts the checks that searches have queued. Each unread manifest gets one search unasked, since the claim only glanced at it.
 func (in *Inspector) StepSearches() {
 	for _, k := range in.cat.Checkpoints {
+		if id := k.Record.Id; catalog.Unread(k) && id < in.cat.Stored.Floor && in.searches[id] == nil {
+			in.searches[id] = in.startSearch(k)
+		}
 		if s := in.searches[k.Record.Id]; s != nil {
 			s.queue = slices.DeleteFunc(s.queue, func(k check) bool { return in.startCheck(s.Verification, k) })
 		}

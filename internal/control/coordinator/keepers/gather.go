@@ -50,6 +50,12 @@ func (ke *Keepers) gather() {
 	}
 }
 
+// Full reports whether the keepers have gathered all that fits, and that is less than they are to have.
+func (ke *Keepers) Full() bool {
+	queued := func(n *fleet.Node) bool { return len(ke.plan.queues[n]) > 0 }
+	return ke.plan.noRoom && len(ke.fetches()) == 0 && !slices.ContainsFunc(ke.fleet.Live(), queued)
+}
+
 func (ke *Keepers) fetch(n *fleet.Node, it item) {
 	t := ke.inspector.Fetch(n, it.checkpoint, it.position)
 	finish := t.Finish

@@ -65,15 +65,18 @@ func (ke *Keepers) Step() {
 // needed returns the checkpoints that keepers are to have, in the order of their worth. Those are the kept ones that the store lacks.
 // A durable one is gathered too while the nodes have it, if their copies may go only once the store's have been read back, since that takes far longer.
 func (ke *Keepers) needed() []*pb.Checkpoint {
-	var bound, others, unproven []*pb.Checkpoint
+	var bound, others, pins, months []*pb.Checkpoint
 	for _, k := range slices.Backward(ke.cat.Checkpoints) {
 		id := k.Record.Id
 		switch stays := ke.copies.IsLocal(id) || !ke.copies.Retaining(); {
 		case k.Summarized(): // it names no bundle to gather, and is expanded if a node has one
 		case !ke.cat.History().Usable(k) || ke.copies.Lost(k):
 		case catalog.Secure(k):
-			if ke.collector.ReadsBack(id) && ke.copies.AnyCopy(k) && (stays || ke.cat.HasDonors() && id > ke.cat.Released) {
-				unproven = append(unproven, k)
+			unproven := ke.collector.ReadsBack(id) && ke.copies.AnyCopy(k) && (stays || ke.cat.HasDonors() && id > ke.cat.Released)
+			if unproven && ke.collector.Pinned(id) {
+				pins = append(pins, k)
+			} else if unproven {
+				months = append(months, k)
 			}
 		case !stays:
 		case ke.boundForStore(k):
@@ -82,7 +85,7 @@ func (ke *Keepers) needed() []*pb.Checkpoint {
 			others = append(others, k)
 		}
 	}
-	return slices.Concat(bound, others, unproven)
+	return slices.Concat(bound, others, pins, months)
 }
 
 // boundForStore reports whether the store lacks k, and the end of the allocation waits for it.
