@@ -3,6 +3,7 @@
 # The two nodes come back with their disks while the model computes round 2 again.
 # Wrong: the next `kedge files save` picks the returned checkpoint, finds that the directory does not go on from it, and is refused. `kedge run` gives up with 70.
 # Right (many-nodes-lost.md, "Once a restore has succeeded, the job goes on from it"): the job finishes. With CONTROL=1 the nodes stay away.
+# Takes about 65 s.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 5 --racks 5 --restore-wait 2s --store-rate 500kB/s
 cat >model <<'M'
