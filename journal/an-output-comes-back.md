@@ -27,3 +27,5 @@ A job of one node cannot tell its own storage from a shared one, so such an outp
 
 [Such a file](bugs/later-month-left-in-place.md) is left out of the checkpoint if it has no record of the set. The node that made it knows the order from inotify, if it also made part of the set. With `{rank}` in both names, only that rank's part counts, since ranks drift.
 Otherwise the birth time decides, where the set and the output are on one mount. With neither, the file stays as before. A name that another file had at the set is left to the trial of ended months, which needs its mark.
+
+The first version dated a set without its `--done` file, and [took a header from a right program](bugs/month-opened-with-set-loses-header.md). With `--done`, only that file now dates a set, so a node that has not made one goes by birth times alone.

@@ -23,6 +23,20 @@ Melted ice and a dead writer leave the same file, but only the first lasts. So a
 The count is of the whole set. To compare each tile would catch more, but some tile at the ice edge dips in nearly every set of a large model.
 The set is copied before it is judged, since a program that keeps two sets deletes it as the next one is finished.
 
+That rule was wrong in two ways, which a model found. [Ice that came back slowly](bugs/freezing-ice-ends-job.md) had every set refused, since each was compared with the checkpoint. And [a writer that died at every set](bugs/recordless-sets-push-out-whole.md) looked like ice that had melted.
+
+| Option | Result |
+|---|---|
+| Refuse a set only if the next is back at the checkpoint's count | A dead writer in the melt season would pass. |
+| Save any set with as many values as the one before it | The second of two torn sets would pass, though the next shows it. |
+| Refuse the first dip, and after it only a set whose next has regained all | Chosen. A rising count costs one set, or two. |
+| Refuse any smaller set with fewer values, as 0.7.0 did | That stops a model at its last iceberg. |
+| Refuse a set in which no file has a record | One dead writer among many would pass. |
+| Refuse a file with no record, if a record is larger than its header | Chosen. A header takes over 30 bytes for each variable, which is more than a list's record takes and less than a field's. |
+| Refuse a variable that ends in the library's own fill value | Python masks cells with that value by default. |
+
+No rule can tell the remaining cases apart, since the files are the same. So each fall [pins the checkpoint before it](bugs/unfilled-sets-push-out-whole.md), by the means that already pinned the start of a launch.
+
 ## Fewer files
 
 Where ranks share a pattern, a later set with fewer files may lack a dead rank. The first version let three later labels of any size do, under a command. `watch-drift-without-rank-with-check.sh` then saved a torn set, because its living rank runs three sets ahead.
@@ -30,5 +44,5 @@ Now a later set with fewer files counts only if the command passes it. Without a
 
 ## Which sets are saved
 
-To save every set, oldest first, would fall behind a fast program for ever, and each set would be purged before its turn. So the newest still comes first, after those that the store's rule names by their steps. At the exit, the rule's last few are named too.
+To save every set, oldest first, would fall behind a fast program for ever, and each set would be purged before its turn. So the newest still comes first, after those that the store's rule names by their steps. At the exit, the rule's last few are named too, but [only the last](bugs/unmarked-set-saved-at-exit.md) can do without its `--done` file.
 The rule is read from the store in the background, since no save may wait for the store. Until it is known, every set counts as named.

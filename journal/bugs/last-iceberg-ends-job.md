@@ -8,4 +8,4 @@ Script: `test/e2e/watch/last-iceberg-ends-job.sh`. A model found it in 0.7.0, on
 
 **Fix.** Only a smaller set that defines fewer variables is refused for good. One with no records is judged by the next, [as melted ice is](melting-ice-never-saved.md).
 
-**Cost.** A writer that dies before its first record, in the last set or in two sets in a row, now passes if the job's script ignores that.
+**Cost.** At first, a writer that died before its first record at every set [passed too](recordless-sets-push-out-whole.md). That now holds only for the writer of a list.

@@ -8,4 +8,4 @@ Script: `test/e2e/watch/later-month-left-in-place.sh`. A model found it in 0.7.0
 
 **Fix.** A file that was made after the set, and has no record of it, is left out, so the restore moves it away. See [the rule for outputs](../an-output-comes-back.md).
 
-**Cost.** A model that makes the next month's file just after its set, and does not make it again when it resumes, now finds its header in a cut.
+**Cost.** A model that makes the next month's file just after its set, and does not make it again when it resumes, now finds its header in a cut after a failure, [unless it has a `--done` file](month-opened-with-set-loses-header.md).

@@ -5,7 +5,7 @@ import "strings"
 // defaultFills are what NetCDF puts in the cells of a float and a double until they are written. They are by nc_type.
 var defaultFills = map[int64]string{5: "\x7c\xf0\x00\x00", 6: "\x47\x9e\x00\x00\x00\x00\x00\x00"}
 
-// Variables counts those that a file's header defines, and those of them that have values.
+// Variables counts those that a file has room for, and those of them that have values.
 type Variables struct{ Defined, Filled int }
 
 // CountVariables finds none in any but a classic NetCDF file. Such a file has no mark of being
@@ -21,8 +21,12 @@ func CountVariables(path string) (variables Variables) {
 		if err != nil {
 			return err
 		}
+		// A list, as of icebergs, may be empty. Its record is a few numbers for each variable, which is less than the header takes to name it.
+		lacksFields := records == 0 && data.recordBytes > data.headerBytes
 		_, _, err = readClassic(f, w, func(v variable) {
-			if variables.Defined++; v.inRecords {
+			if v.inRecords && lacksFields {
+				return
+			} else if variables.Defined++; v.inRecords {
 				v.begin = sum(v.begin, product(max(records-1, 0), data.recordBytes))
 			}
 			if (!v.inRecords || records > 0) && sum(v.begin, v.bytes) <= f.Size() && !v.isUnwritten(f) {

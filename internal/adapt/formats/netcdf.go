@@ -82,6 +82,7 @@ func readClassic(f file, w widths, visit func(variable)) (records int64, data cl
 		data.add(v)
 		visit(v)
 	}
+	data.headerBytes = magicBytes + maxHeaderBytes - h.left
 	return records, data, endedIn("its NetCDF header", h.err)
 }
 
@@ -95,6 +96,7 @@ type variable struct {
 
 // classicData sums up the variables of a header.
 type classicData struct {
+	headerBytes     int64
 	fixedEnd        int64
 	recordVariables int64
 	recordsBegin    int64

@@ -25,7 +25,7 @@ type departures struct {
 	renamed map[string]string         // the outputs that the launch began with, by their new names
 	heard   int                       // how many events there have been, which dates the next two
 	made    map[string]int            // the living outputs
-	setMade map[string]map[string]int // by key and rank: the last of a set's files
+	setMade map[string]map[string]int // by key and rank: the last of the files that date a set
 	leaving string                    // the output of the last event, if that was the first half of a rename
 }
 
@@ -79,17 +79,17 @@ func (d *departures) catchUp() (isBegun bool) {
 		} else if isOutput {
 			d.living[path], d.made[path], isBegun = nil, d.heard, true
 		} else if n, _ := d.matcher.parse(path); n.key != "" {
-			d.noteSet(n)
+			d.noteSet(n, d.matcher.datesSet(path))
 		}
 	})
 	return isBegun
 }
 
-func (d *departures) noteSet(n name) {
+func (d *departures) noteSet(n name, datesSet bool) {
 	if d.setMade[n.key] == nil {
 		d.setMade[n.key] = map[string]int{}
 	}
-	if !n.marker {
+	if datesSet {
 		d.setMade[n.key][n.rank] = d.heard
 	}
 	for output, keys := range d.living {
@@ -138,7 +138,7 @@ func (s *Session) reinspect(ctx context.Context, c set, lengths []map[string]int
 		s.packed = append(s.packed, where(r.Packed, func(output string) bool { return !slices.Contains(s.packed, output) })...)
 		s.later = append(s.later, where(r.Later, s.isShared)...)
 		for _, output := range r.Left {
-			if isHeld := slices.Contains(reports[s.carer(node, output)].Held, output); !isHeld && against.why == "" && c.proof != exited {
+			if isHeld := slices.Contains(reports[s.carer(node, output)].Held, output); !isHeld && against.why == "" && !c.isLast {
 				against.why = "the program has begun " + output + " and moved it away before Kedge could open it, so a restore could not put its rows back"
 			}
 		}

@@ -161,7 +161,7 @@ func (s *Session) save(ctx context.Context, c set) (objection, error) {
 	}
 	if err != nil || against.why != "" {
 		return against, err
-	} else if c.step == 0 && len(s.output) > 0 && c.proof != exited {
+	} else if c.step == 0 && len(s.output) > 0 && !c.isLast {
 		return objection{why: "a script takes step 0 for the start, and would append that step's output again", kind: harmless}, nil
 	}
 	lengths, against, err := s.lengths(ctx, c, writtenNs(before))
@@ -204,8 +204,8 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 		return objection{}, err
 	}
 	o := order{Verb: commit, Step: c.step, Label: c.label, Read: s.resumed == readSet, Began: s.began, Foreign: !c.own, Paths: s.packed, Later: s.later}
-	var loud bool
-	if o.Hold, loud = s.hold(); s.Prune {
+	hold := holdFor(s, c, own)
+	if o.Hold, o.Ended = hold.note, s.ended && s.ledger.setsAfter(c.key) == 0; s.Prune {
 		o.Superseded = s.chooser.superseded(c.key)
 	}
 	if e := s.ledger.entries[c.key]; s.Saving != nil && e != nil && e.isSet {
@@ -217,10 +217,11 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if against := s.objections(committed); err != nil || against.why != "" {
 		return against, err
 	}
-	if loud {
-		s.Say(o.Hold + "; it is saved, and the checkpoint before it is pinned")
-	} else if o.Hold != "" {
-		_ = thinHolds(ctx, s.Store, s.began) // the next launch tries again
+	if hold.loud != "" {
+		s.Say(hold.loud + "; it is saved, and the checkpoint before it is pinned")
+	}
+	if hold.kind != "" {
+		_ = thinHolds(ctx, s.Store, hold.kind, s.step) // the next such pin tries again
 	}
 	if s.resumed == unreadSet {
 		s.resumed = settled

@@ -10,8 +10,10 @@ import (
 // A set is saved only once the outputs have later records, and by then the program may have begun the next month's file.
 // It begins that file again when it resumes. So a checkpoint leaves out an output that was made after its set,
 // and has no record of it. The node that made both has heard their order, and some file systems record it.
+// With --done, the program says itself when a set ends, so what it has made by then belongs to the set.
 
 // madeAfter returns the outputs that were made on this node after all of a set's files that were, or after all of their own rank's.
+// With --done, only those files count.
 func (d *departures) madeAfter(key string) (outputs []string) {
 	if d == nil {
 		return nil
@@ -34,6 +36,11 @@ func (d *departures) madeAfter(key string) (outputs []string) {
 	return outputs
 }
 
+// datesSet takes a path that belongs to a set.
+func (m matcher) datesSet(path string) bool {
+	return len(m.restart) == m.watches || slices.ContainsFunc(m.names(path), func(n name) bool { return n.marker && n.whole })
+}
+
 // bornNs returns 0 if a file's birth is not recorded.
 func bornNs(path string) int64 {
 	var x unix.Statx_t
@@ -47,7 +54,7 @@ func bornNs(path string) int64 {
 func (r *rotations) noteLater(key string) {
 	w, s := r.node, &r.node.spares
 	s.unrecorded, s.later = nil, w.departures.madeAfter(key)
-	setNs := writtenNs([][]slice{slices.DeleteFunc(slices.Clone(w.inspected.files), func(f slice) bool { return f.Marker })})
+	setNs := writtenNs([][]slice{w.inspected.files})
 	for output, saved := range s.marks {
 		if slices.Contains(r.outlived[key], output) || fileOf(w.matcher, output).lastRecord(saved.Bytes).key != "" {
 			continue
@@ -62,10 +69,11 @@ func (r *rotations) noteLater(key string) {
 }
 
 // leaveOutLater takes the shared outputs that any node has heard being made after the set.
-func (s *spares) leaveOutLater(heard []string) {
+// A program that has exited with 0 after that set, and has put no record in a file, has made it ready for its next run.
+func (s *spares) leaveOutLater(heard []string, isLast bool) {
 	later := sorted(slices.Concat(heard, s.later))
 	for _, output := range s.unrecorded {
-		if _, is := slices.BinarySearch(later, output); is {
+		if _, is := slices.BinarySearch(later, output); is && (!isLast || stampOf(output).Bytes > s.marks[output].Bytes) {
 			delete(s.marks, output)
 			delete(s.emptied, output)
 		}

@@ -134,6 +134,10 @@ func (l *ledger) largestBefore(key string) (largest shape) {
 	return largest
 }
 
+func (l *ledger) hasTorn() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(l.entries)), func(e *entry) bool { return e.isTorn })
+}
+
 // excuse takes a set that has been copied. Neither it nor an earlier one counts against the job any more.
 func (l *ledger) excuse(key string) {
 	for other, e := range l.entries {

@@ -17,6 +17,7 @@ type set struct {
 	proof       proof
 	step        int64
 	own, copied bool // the launch has written some file of it, and has done more than link some
+	isLast      bool // the program has exited with 0 after it, which stands in for its --done file. It cannot be written again
 	outnumbered bool // some part has finished more files under a later label, so a purge may have begun on this set
 }
 
@@ -117,7 +118,7 @@ func (s *Session) finished(sets []set, ended bool) (all []set) {
 		least = exited
 	}
 	for _, c := range slices.Backward(sets) {
-		c.proof = followed
+		c.proof, c.isLast = followed, ended && len(all) == 0
 		hasMarker, mayLag := c.partsOf(s.watches) > 0, false
 		for p, count := range c.files {
 			if c.outnumbered = c.outnumbered || count < closed[p]; later[p] > 0 || hasMarker {

@@ -131,7 +131,7 @@ func (w *watcher) discard() {
 func (w *watcher) commit(o order) (report, error) {
 	defer w.discard()
 	emptied := w.spares.withPacked(o.Paths)
-	w.spares.leaveOutLater(o.Later)
+	w.spares.leaveOutLater(o.Later, o.Ended)
 	saved := record{Version: recordVersion, Patterns: savedPatterns{w.Restart, w.OutputFiles()}, Step: o.Step, Label: o.Label,
 		Slices: w.staged.slices, Dirs: w.staged.dirs, Began: o.Began, Foreign: o.Foreign, Run: w.Run, Host: w.Host, Marks: w.spares.marks, Ended: w.spares.ended,
 		Emptied: emptied, Superseded: o.Superseded}

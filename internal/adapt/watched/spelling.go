@@ -54,30 +54,42 @@ func moved(path, from, to string) string {
 }
 
 // respell gives a record's paths the spelling of the launch's patterns. It leaves those that checkNames refuses.
+// If the sets have moved, a --done file or an output goes with them only where the launch no longer names it in its old place.
 func (r *record) respell(m matcher) {
-	spellings := map[string]string{}
-	patterns := compileAll(slices.Concat(r.Patterns.Restart, r.Patterns.Output))
-	for _, p := range patterns {
-		spellings[p.dir] = m.spelling(p.dir)
+	watches := compileAll(r.Patterns.Restart)
+	patterns := slices.Concat(watches, compileAll(r.Patterns.Output))
+	now := make([]string, len(patterns)) // each one's directory
+	places := map[string][]string{}      // by a saved directory: itself, and then those that its sets have moved to
+	for i, p := range patterns {
+		now[i] = m.spelling(p.dir)
+		places[p.dir] = []string{now[i]}
 	}
-	if was := compileAll(r.Patterns.Restart); m.hasMovedFrom(was) {
-		for i, p := range was {
-			spellings[p.dir], r.Patterns.Restart[i] = m.restart[i].dir, m.restart[i].text
+	if m.hasMovedFrom(watches) {
+		for i, p := range watches {
+			now[i], r.Patterns.Restart[i] = m.restart[i].dir, m.restart[i].text
+			places[p.dir] = append(places[p.dir], now[i])
 		}
 		r.Superseded = nil // those sets were never here
 	}
 	respelled := func(path string) string {
-		for _, p := range patterns {
+		for i, p := range patterns {
 			if n, _ := p.match(path); n.whole && filepath.Clean(path) == path {
-				return moved(path, p.dir, spellings[p.dir])
+				return moved(path, p.dir, now[i])
 			}
 		}
 		return path
 	}
+	placed := func(path string, isNamed func(path string) bool) string {
+		for _, dir := range places[filepath.Dir(path)] {
+			if to := filepath.Join(dir, filepath.Base(path)); isNamed(to) {
+				return to
+			}
+		}
+		return respelled(path)
+	}
 	for i, s := range r.Slices {
-		r.Slices[i].savedAs, r.Slices[i].Path = s.Path, respelled(s.Path)
-		if dir, isKnown := spellings[filepath.Dir(s.Path)]; s.Marker && isKnown {
-			r.Slices[i].Path = filepath.Join(dir, filepath.Base(s.Path))
+		if r.Slices[i].savedAs, r.Slices[i].Path = s.Path, respelled(s.Path); s.Marker {
+			r.Slices[i].Path = placed(s.Path, m.isPlain)
 		}
 	}
 	for i, dir := range r.Dirs {
@@ -86,7 +98,7 @@ func (r *record) respell(m matcher) {
 	for _, saved := range []*marks{&r.Marks, &r.Ended, &r.Emptied, &r.Finished} {
 		all := marks{}
 		for path, at := range *saved {
-			all[respelled(path)] = at
+			all[placed(path, m.isOutput)] = at
 		}
 		*saved = all
 	}

@@ -16,17 +16,18 @@ func unfilled(p Patterns, own, like shape) string {
 	return ""
 }
 
-// judgeVariables refuses a set that is smaller than another because its writer has not defined all of its variables.
+// judgeVariables refuses a set that is smaller than another because its writer has not defined all of its variables, or has not come to their record.
 func (v values) judgeVariables(own, like shape) objection {
 	s := v.s
 	if has, had := own.variables().Defined, like.variables().Defined; has < had && own.bytes() < like.bytes() && !s.hasCommand() {
-		return objection{why: fmt.Sprintf("it has %d variables, and an earlier set %d; if whole sets differ so, give a command as --check", has, had), kind: short}
+		return objection{why: fmt.Sprintf("it has room for %d variables, and an earlier set for %d; if whole sets differ so, give a command as --check", has, had), kind: short}
 	}
 	return objection{}
 }
 
 // judgeByNext takes a set that is otherwise whole. A variable that its writer never came to looks like one that
 // is masked everywhere, or has no record, as when ice has melted. But that lasts, so the next set has no more values.
+// Ice also comes back a little at a time, so once a set has been refused, another is only if the next has regained all.
 func (v values) judgeByNext(ctx context.Context, key string, own shape) (against objection, isKnown bool, err error) {
 	s := v.s
 	like := s.whole
@@ -42,7 +43,11 @@ func (v values) judgeByNext(ctx context.Context, key string, own shape) (against
 		if err != nil {
 			return against, false, err
 		} else if next := s.shapeOf(later, files); unread.why == "" && next.files() > 0 {
-			if next.variables().Filled > own.variables().Filled {
+			regained := own.variables().Filled + 1
+			if s.ledger.hasTorn() {
+				regained = like.variables().Filled
+			}
+			if next.variables().Filled >= regained {
 				against = objection{why: why + ", and the next has more again, so its writer may have failed", kind: short}
 			}
 			return against, true, nil

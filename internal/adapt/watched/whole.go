@@ -60,7 +60,7 @@ func (sh shape) files() (count int) {
 
 func (sh shape) variables() (all formats.Variables) {
 	for _, f := range slices.Concat(slices.Collect(maps.Values(sh))...) {
-		all.Defined, all.Filled = all.Defined+f.Defined, all.Filled+f.Filled
+		all.Defined, all.Filled = all.Defined+max(f.Defined, f.Filled), all.Filled+f.Filled // 0.7.0 stored only the second
 	}
 	return all
 }
@@ -106,7 +106,7 @@ func (s *Session) title(p part) string {
 func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection, error) {
 	if s.naming == byRename {
 		return s.judgeVersion(ctx, c, files)
-	} else if s.Done != "" && c.proof != exited && !s.isMarked(c) {
+	} else if s.Done != "" && !c.isLast && !s.isMarked(c) {
 		// A program may fill one set while it begins the next, and a rank's death closes its files too.
 		return objection{why: "it has no " + s.Done + " yet, or not from every rank or node; if the program does not write and keep those, leave --done out"}, nil
 	}
@@ -116,7 +116,7 @@ func (s *Session) judge(ctx context.Context, c set, files [][]slice) (objection,
 		return objection{why: "no later set has as many files, so some rank may still be writing it; if each rank has its own, put {rank} in the pattern"}, nil
 	}
 	for i, p := range s.restart[:s.watches] {
-		if ranks := c.partsOf(i); p.hasRank() && ranks < s.world.Size && s.whole == nil && c.proof != exited {
+		if ranks := c.partsOf(i); p.hasRank() && ranks < s.world.Size && s.whole == nil && !c.isLast {
 			return objection{why: fmt.Sprintf("it has %s from %d of the program's %d ranks; if only some write, put * for {rank}", p.text, ranks, s.world.Size)}, nil
 		}
 	}

@@ -60,7 +60,7 @@ type order struct {
 	Foreign    bool             // commit: the launch has only brought the set in
 	Began      int64            // commit: the step that the launch was given
 	Key        string           // of the set that the order is about
-	Ended      bool             // list: the program has exited with 0
+	Ended      bool             // list: the program has exited with 0; commit: and this is its last set
 	Label      string           // commit
 	Step       int64            // commit
 	Hold       string           // commit: why the checkpoint before it must be pinned
