@@ -44,6 +44,18 @@ unsigned kdg_rehearse(kedge_t *k, void flush(void)) {
   return 0;
 }
 
+/* Dates a checkpoint by its last rank, and by the clock of the job's files. That clock is coarse, so a tick passes before the program writes again. */
+void kdg_date_call(const kedge_t *k, int64_t step) {
+  const char *dir = kdg_rehearsing(k) ? kdg_env("KEDGE_REHEARSAL_DATES") : NULL;
+  char path[PATH_MAX];
+  if (!dir) return;
+  snprintf(path, sizeof path, "%s/%lld", dir, (long long)step);
+  int fd = open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+  if (fd >= 0) futimens(fd, NULL);
+  kdg_close(&fd);
+  usleep(20000);
+}
+
 /* Begins a call of kedge_advise. The second after the first checkpoint lies between two, unless every step has one.
  * The rehearsal sees the file, and in one of its runs has the job stop there. */
 bool kdg_must_await_stop(kedge_t *k) {

@@ -65,6 +65,7 @@ uint64_t kdg_newest_saved(const kedge_t *k); /* the ID of the run's, or 0 */
 /* rehearsal.c */
 bool kdg_rehearsing(const kedge_t *k);
 unsigned kdg_rehearse(kedge_t *k, void flush(void));
+void kdg_date_call(const kedge_t *k, int64_t step);
 bool kdg_must_feign(const kedge_t *k);
 bool kdg_has_feigned(const kedge_t *k);
 void kdg_end_feint(const kedge_t *k);

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -74,6 +75,9 @@ func durable(ctx context.Context, location string) (all []*pb.CheckpointInfo, er
 	return all, err
 }
 
+// datesDir has a file for each step, which each rank of a leg that is to be killed touches at its checkpoint call.
+func (t *take) datesDir() string { return t.dir + ".dates" }
+
 // noteResume records where a killed job will go on.
 func (r *rehearsal) noteResume(ctx context.Context, location string, t *take, kept int, fault string) error {
 	all, err := durable(ctx, location)
@@ -96,6 +100,9 @@ func (r *rehearsal) noteResume(ctx context.Context, location string, t *take, ke
 		return err
 	}
 	t.resumed, t.resume = true, resume{from: last.Step, taken: c.taken, cutTo: c.lengths, notFirst: len(all) > 1, kept: kept, logged: len(lines(t.log))}
+	if date, err := os.Stat(filepath.Join(t.datesDir(), fmt.Sprint(last.Step))); err == nil {
+		t.taken = date.ModTime() // a record has only the first rank's call, by the leader's clock
+	}
 	t.label = cmp.Or(c.label, fmt.Sprint(last.Step))
 	if t.notFirst {
 		if t.takenBefore, err = r.takenAt(ctx, location, all[len(all)-2].Id); err != nil {

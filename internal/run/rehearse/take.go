@@ -227,6 +227,13 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	adviceCue := t.dir + ".cue-advice"
 	defer os.Remove(adviceCue)
 	l.env = append(l.env, "KEDGE_REHEARSAL_ADVICE_CUE="+adviceCue)
+	if kill && len(r.Watch.Restart) == 0 {
+		if err := os.Mkdir(t.datesDir(), 0o700); err != nil {
+			return err
+		}
+		defer os.RemoveAll(t.datesDir())
+		l.env = append(l.env, "KEDGE_REHEARSAL_DATES="+t.datesDir())
+	}
 	if l.bare {
 		defer func() { err = cmp.Or(err, r.giveBack(t)) }()
 		if err := errors.Join(r.withhold(t), with(v.store, func(st store.Store) error { return jobstate.NoteStrays(ctx, st) })); err != nil {
