@@ -345,6 +345,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Leads](leads.md) | Record |
 | [Leads about stores](leads-about-stores.md) | Record |
 | [Leads about other users, other jobs and rehearsals](leads-access.md) | Record |
+| [Independent trials after 0.7.0](trials-after-0.7.0.md) | Record |
 | [Leads about the bindings and the readers](leads-bindings.md) | Record |
 | [Leads about the watcher and the drop-ins](leads-connectors.md) | Record |
 | [Leads about copies](leads-copies.md) | Record |

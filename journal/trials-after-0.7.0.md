@@ -1,0 +1,31 @@
+# Independent trials after 0.7.0
+
+**The question.** Does the rate at which new bugs are found fall? Each trial was made by a model that had written none of the code, on the unchanged programs, with a control for each find. Every find has a file in [bugs/](bugs/). The classes are the finders' own.
+
+## Trials of release 0.7.0
+
+Each had an hour, and stopped after 45 to 55 minutes. They were told to leave the 147 known cases alone.
+
+| Part | Loss | Wrong answer | Crash | Other promise |
+|---|---|---|---|---|
+| The core, with 22 records under faults | 2 | 1 | 0 | 3 |
+| VeloC, Go, Fortran and the C library | 2 | 5 | 2 | 4 |
+| The operator's tools | 3 | 3 | 0 | 5 |
+
+Of the 22 records, 16 were clean, one showed a find, and their maker traced five to the checker or to faults beyond the promises. All other finds came from reading the code behind a promise, and trying two ordinary events together. Nobody checked NFS, Lustre, the MPIs, userfaultfd or cgroups against their sources.
+
+## Trials of the fixes
+
+Each had 10 to 25 minutes, read the changes in one part, and ran each find on 0.7.0 too.
+
+| Part | Finds | Regressions among them | Losses among them |
+|---|---|---|---|
+| Watched programs | 6 | 5 | 1 |
+| The launcher, access and typed input | 7 | 3 | 2 |
+| The core and keepers, with 11 records | 3 | 3 | 0 |
+| Clients and rehearsals | 11 | 6 | 1 |
+| Archives and legs | 9 | 8 | 0 |
+
+**The rate has not fallen.** About 130 fixes brought 25 regressions, and the scripts of the original bugs showed none of them. Most had one shape: a fix made Kedge stricter, and refused a right program that looked like the wrong one. The fixes that only changed who waits for whom, in the core, bred the fewest. Those that judge a user's files or steps bred the most.
+
+**What follows.** The fixes of these 36 finds need a trial of their own.
