@@ -8,7 +8,7 @@ Each had an hour, and stopped after 45 to 55 minutes. They were told to leave th
 
 | Part | Loss | Wrong answer | Crash | Other promise |
 |---|---|---|---|---|
-| The core, with 22 records under faults | 2 | 1 | 0 | 3 |
+| The core, with 22 records under faults | 1 | 1 | 0 | 4 |
 | VeloC, Go, Fortran and the C library | 2 | 5 | 2 | 4 |
 | The operator's tools | 3 | 3 | 0 | 5 |
 
