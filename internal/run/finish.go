@@ -120,7 +120,8 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 		result.Durable = nil
 		return fmt.Errorf("the store has no whole copy of %s any more; keep the nodes' disks, and run `kedge verify` with agents on them", facts.Describe(damaged...))
 	}
-	events, err := result.Confirm(r.leg.forgive(status, result.Durable))
+	status = r.leg.forgive(status, result.Durable, r.emit)
+	events, err := result.Confirm(status)
 	for _, e := range events {
 		r.emit(e)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/jobstate"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/control/timing"
@@ -28,10 +29,10 @@ type leg struct {
 	try   string // how the IDs of its runs begin
 	place legs.Place
 	seen  uint64 // the newest checkpoint in the last status
-	// furthest is the latest step that the job has stood at since this try's first launch. The leg cannot end before it.
-	furthest int64
+	// furthest is how far the job has been since this try's first launch. The leg cannot end before it.
+	furthest *pb.Mark
 	// launchedAt is the job's newest checkpoint at the last launch, or nil.
-	launchedAt *pb.CheckpointInfo
+	launchedAt *pb.Mark
 	// unseen is set if status 0 does not show that the model ran: it does not call Kedge, and its script may hide a failure.
 	unseen bool
 }
@@ -96,13 +97,8 @@ func (l *leg) confirm(ctx context.Context, c *Config) (*Result, error) {
 	return &Result{Outcome: Finished, Reason: fmt.Sprintf("NOTHING WAS RUN: leg %v has already finished, at step %d", l.Span, l.place.Last.Step)}, nil
 }
 
-// byLegStep returns a checkpoint, or nil, with the step by which legs are compared.
-func byLegStep(k *pb.CheckpointInfo) *pb.CheckpointInfo {
-	if k = proto.CloneOf(k); k != nil {
-		k.Step = legs.StepOf(k.Step, k.Versions)
-	}
-	return k
-}
+// stepOf returns the step that a checkpoint has for this leg.
+func (l *leg) stepOf(m *pb.Mark) int64 { return legs.StepSince(m, l.place.Began()) }
 
 // brief has the supervisor go by what this leg's own model has done. The job's last run may have been a spin-up, another leg, or a look at a checkpoint.
 func (l *leg) brief(c *supervisor.Config) {
@@ -118,33 +114,47 @@ func (l *leg) brief(c *supervisor.Config) {
 }
 
 // doubt returns why a model that has exited with 0 at a checkpoint is not known to have reached the leg's end, or "".
-func (l *leg) doubt(id uint64, step int64) string {
-	switch {
+func (l *leg) doubt(last *pb.Mark) string {
+	switch step := l.stepOf(last); {
 	case l.LastStep != 0 && step != l.LastStep:
 		return fmt.Sprintf("its last checkpoint is of step %d, and leg %v ends at step %d", step, l.Span, l.LastStep)
 	case l.LastStep != 0:
-	case !l.place.HasSaved(step):
-		return fmt.Sprintf("leg %v has saved no step of its own, since the job was at step %d when it began. If it ends there, say so with --last-step; if it ends earlier, roll the job back", l.Span, step)
-	case l.unseen && !l.hasMoved(step) && id != l.place.Ended(l.Span).GetId():
-		return fmt.Sprintf("its last launch saved no set, and its script would hide a model that did not start. Look at its output; if leg %v does end at step %d, say so with --last-step", l.Span, step)
+	case !l.place.HasSaved(last):
+		return fmt.Sprintf("the job was already at step %d before the first recorded try of leg %v. "+
+			"If the leg ends there, run it again with --last-step %[1]d. If it ends later, give the model that end; if earlier, roll the job back", step, l.Span)
+	case l.unseen && !l.hasMoved(last) && last.Id != l.place.Ended(l.Span).GetId():
+		return fmt.Sprintf("its last launch saved no set, and its script would hide a model that did not start. Look at its output. If leg %v does end at step %d, "+
+			"run it again with --last-step %[2]d, or with a script that stops at any failure, as with set -eo pipefail", l.Span, step)
 	}
 	return ""
 }
 
-// hasMoved reports whether the last launch has brought the job to a step.
-func (l *leg) hasMoved(step int64) bool { return l.launchedAt == nil || step > l.launchedAt.Step }
+// hasMoved reports whether the last launch has brought the job to a mark.
+func (l *leg) hasMoved(m *pb.Mark) bool { return legs.IsAhead(m, l.launchedAt) }
+
+// follow takes in how far the job has come. It reports whether the leg has replaced what it began from, as a first leg may a trial.
+func (l *leg) follow(status *pb.Status) (replaced bool) {
+	newest, all := legs.MarkOf(facts.Newest(status)), status.GetCheckpoints()
+	if newest != nil && newest.Id == all[len(all)-1].Id && l.place.Replace(l.Span, status.NewestCall.GetRun(), newest) {
+		l.furthest, l.launchedAt, replaced = nil, l.place.Began(), true
+	}
+	if !legs.IsBehind(newest, l.furthest) {
+		l.furthest = newest
+	}
+	return replaced
+}
 
 // note keeps what the leg's next try must know. If the store does not take it, that try has less evidence.
-func (l *leg) note(ctx context.Context, storeURL string, newest *pb.CheckpointInfo, reached *pb.Outcome, isLaunching bool) {
+func (l *leg) note(ctx context.Context, storeURL string, status *pb.Status, reached *pb.Outcome, isLaunching bool) {
+	replaced, newest := l.follow(status), legs.MarkOf(facts.Newest(status))
+	hasEnded := reached != nil && reached.Id == newest.GetId() && reached.Id != l.place.Ended(l.Span).GetId()
 	switch {
 	case isLaunching:
 		l.launchedAt = newest
 		l.place.Launch(l.Span, l.try, newest)
-	case reached == nil || reached.Id != newest.GetId() || reached.Id == l.place.Ended(l.Span).GetId():
-		return
-	case newest.Step >= l.furthest && l.doubt(newest.Id, newest.Step) == "":
+	case hasEnded && !legs.IsBehind(newest, l.furthest) && l.doubt(newest) == "":
 		l.place.End(reached)
-	default:
+	case !replaced:
 		return
 	}
 	if l.place.Unstored() {
@@ -152,13 +162,27 @@ func (l *leg) note(ctx context.Context, storeURL string, newest *pb.CheckpointIn
 	}
 }
 
-// forgive leaves out of a status the missed pins that lie beyond the leg's last checkpoint. They are a later leg's to make good.
-func (l *leg) forgive(status *pb.Status, last *pb.CheckpointInfo) *pb.Status {
+// forgive leaves out of a status what is not this leg's to answer for. A missed pin beyond its last checkpoint is a later leg's to make good.
+// A checkpoint of the rule that was durable before the leg, and that the store has lost since, is only named.
+func (l *leg) forgive(status *pb.Status, last *pb.CheckpointInfo, emit func(Event)) *pb.Status {
 	if !l.IsSet() || last == nil {
 		return status
 	}
-	status, last = proto.CloneOf(status), byLegStep(last)
-	status.MissedPins = slices.DeleteFunc(status.MissedPins, func(m *pb.MissedPin) bool { return m.Step > last.Step && m.Before <= last.Id && !m.More })
+	status = proto.CloneOf(status)
+	status.MissedPins = slices.DeleteFunc(status.MissedPins, func(m *pb.MissedPin) bool {
+		return m.Step > l.stepOf(legs.MarkOf(last)) && m.Before <= last.Id && !m.More
+	})
+	earlier := &pb.Status{}
+	status.Checkpoints = slices.DeleteFunc(status.Checkpoints, func(k *pb.CheckpointInfo) bool {
+		wasStored := k.Owed && !k.Pinned && k.StoredBytes > 0 && k.Id <= max(l.place.Last.GetId(), l.place.Began().GetId())
+		if wasStored {
+			earlier.Checkpoints = append(earlier.Checkpoints, k)
+		}
+		return wasStored
+	})
+	if lost := operator.Stranded(earlier, last.Id); lost != nil {
+		emit(Event{Kind: "drain", Text: fmt.Sprintf("from before leg %v, which this does not stop: %v", l.Span, lost)})
+	}
 	return status
 }
 
@@ -173,15 +197,14 @@ func (l *leg) allows(rollback *pb.Command) error {
 // heed ends a leg whose job has been taken back to before its start, by whatever means. It asks the store before each relaunch,
 // and when the newest checkpoint looks too early. A store that does not answer holds nothing up, since record asks again.
 func (l *leg) heed(ctx context.Context, storeURL string, status *pb.Status, h supervisor.History, isLaunching bool) error {
-	newest, relaunches := byLegStep(facts.Newest(status)), isLaunching && h.Launches > 1
+	newest, relaunches := legs.MarkOf(facts.Newest(status)), isLaunching && h.Launches > 1
 	if l.IsSet() && h.Launches > 0 {
-		l.furthest = max(l.furthest, newest.GetStep())
-		l.note(ctx, storeURL, newest, h.Reached, isLaunching)
+		l.note(ctx, storeURL, status, h.Reached, isLaunching)
 	}
 	if l.place.Last == nil || status == nil {
 		return nil
 	}
-	wentBack := newest.GetId() != l.seen && (newest == nil || newest.Step < l.place.Last.Step)
+	wentBack := newest.GetId() != l.seen && l.place.Precedes(newest)
 	if l.seen = newest.GetId(); !wentBack && !relaunches {
 		return nil
 	}
@@ -212,16 +235,16 @@ func (l *leg) end(ctx context.Context, r *runner, result *Result) {
 	if !l.IsSet() || result.Outcome != Finished {
 		return
 	}
-	last := byLegStep(result.Durable)
-	if result.WentBack() || last != nil && last.Step < l.furthest {
+	last := legs.MarkOf(result.Durable)
+	if result.WentBack() || last != nil && legs.IsBehind(last, l.furthest) {
 		result.Outcome = Stopped
-		result.Reason = fmt.Sprintf("the job reached the end of leg %v, but has since been taken back to step %d", l.Span, last.Step)
+		result.Reason = fmt.Sprintf("the job reached the end of leg %v, but has since been taken back to step %d", l.Span, l.stepOf(last))
 	} else if !l.place.Advances(last) {
 		result.Outcome = GaveUp
 		result.Reason = fmt.Sprintf("the job exited with status 0, but leg %v has saved no step of its own. Give the model this leg's end, and have it take a checkpoint there", l.Span)
-	} else if why := l.doubt(last.Id, last.Step); why != "" {
+	} else if why := l.doubt(last); why != "" {
 		result.Outcome, result.Reason = GaveUp, "the job exited with status 0, but "+why
-		if last.Step < l.LastStep && l.hasMoved(last.Step) { // another try gets further
+		if l.stepOf(last) < l.LastStep && l.hasMoved(last) { // another try gets further
 			result.Outcome = Stopped
 		}
 	} else if err := l.record(ctx, r, last); errors.Is(err, errTakenBack) || errors.Is(err, errNotOwn) {
@@ -234,20 +257,20 @@ func (l *leg) end(ctx context.Context, r *runner, result *Result) {
 }
 
 // record waits out an outage, as the last drain does.
-func (l *leg) record(ctx context.Context, r *runner, last *pb.CheckpointInfo) error {
+func (l *leg) record(ctx context.Context, r *runner, last *pb.Mark) error {
 	for began, signals := time.Now(), len(r.signalsSoFar()); ; {
 		err := withStore(ctx, r.Store, timing.StoreWork, func(ctx context.Context, st store.Store) error {
 			if err := l.readmit(ctx, st); err != nil {
 				return err
 			}
-			if l.LastStep == 0 && !l.hasMoved(last.Step) {
+			if l.LastStep == 0 && !l.hasMoved(last) {
 				if another, err := l.place.SavedByAnother(ctx, st); err != nil {
 					return err
 				} else if another {
-					return fmt.Errorf("%w. If leg %v ends at step %d, say so with --last-step; if it ends earlier, roll the job back", errNotOwn, l.Span, last.Step)
+					return fmt.Errorf("%w. If leg %v ends at step %d, say so with --last-step; if it ends earlier, roll the job back", errNotOwn, l.Span, l.stepOf(last))
 				}
 			}
-			return legs.Record(ctx, st, l.Span, last)
+			return legs.Record(ctx, st, l.Span, l.stepOf(last), last)
 		})
 		late := !r.Deadline.IsZero() && time.Now().After(r.Deadline)
 		if !isOutage(err) || late || time.Since(began) > r.NodeWait || len(r.signalsSoFar()) > signals {

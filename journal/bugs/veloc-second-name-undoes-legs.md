@@ -6,6 +6,6 @@ Script: `test/e2e/veloc/veloc-second-name-undoes-legs.sh`. A model found it in r
 
 **Cause.** A VeloC checkpoint's step is the version of the name that was written last, and the legs took it for the job's step.
 
-**Fix.** Legs go by the highest version that a checkpoint holds.
+**Fix.** Legs compare checkpoints name by name. They first went by the highest version of any name, which caused [another bug](veloc-old-name-bars-legs.md).
 
-**Cost.** That version must rise in each leg.
+**Cost.** A leg's record also holds the versions.

@@ -8,4 +8,4 @@ Script: `test/e2e/workflow/watched-leg-does-nothing.sh`. A model found it in rel
 
 **Fix.** If the script may hide a failure, the last launch must have saved a set, or the store must say that this leg's model had ended: see `ended-leg-needs-no-second-run.sh`. See [a leg finishes on evidence](../leg-evidence.md).
 
-**Cost.** A try that is cut off between its last set and its exit leaves a leg that needs `--last-step`, or a script that stops at a failure.
+**Cost.** A try that is cut off between its last set and its exit leaves a leg that needs `--last-step`, or a script that stops at a failure: see [that case](watched-leg-stopped-at-its-end.md).

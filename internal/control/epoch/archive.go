@@ -84,10 +84,12 @@ func (a *Archive) readSource(ctx context.Context) (ledger.Past, error) {
 	return source, err
 }
 
-// CopyLegs gives the archive the source's records of finished legs. Its gaps say which of them count.
+// CopyLegs gives the archive the source's records of legs. Its gaps say which of them count.
 func (a *Archive) CopyLegs(ctx context.Context) error {
 	ids, err := ledger.LegIDs(ctx, a.source)
 	if err != nil {
+		return err
+	} else if err := a.copyOpenLegs(ctx); err != nil { // first, since a finished leg with none passes for one of release 0.7.0
 		return err
 	}
 	return store.Each(a.source, len(ids), func(i int) error {
@@ -100,6 +102,24 @@ func (a *Archive) CopyLegs(ctx context.Context) error {
 		}
 		leg.CopiedFrom = cmp.Or(leg.CopiedFrom, a.origin.Location)
 		return ledger.WriteLeg(ctx, a.Store, leg)
+	})
+}
+
+func (a *Archive) copyOpenLegs(ctx context.Context) error {
+	ids, err := ledger.OpenLegIDs(ctx, a.source)
+	if err != nil {
+		return err
+	}
+	return store.Each(a.source, len(ids), func(i int) error {
+		open, err := ledger.FindOpenLeg(ctx, a.source, ids[i])
+		if open == nil || err != nil {
+			return err
+		}
+		open.EndedId, open.EndedStep = 0, 0 // the archive may have only the middle of that leg
+		if has, err := ledger.FindOpenLeg(ctx, a.Store, ids[i]); err != nil || proto.Equal(has, open) {
+			return err
+		}
+		return ledger.WriteOpenLeg(ctx, a.Store, ids[i], open)
 	})
 }
 

@@ -31,6 +31,7 @@ type Leg struct {
 	Id            uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	Step          int64                  `protobuf:"varint,4,opt,name=step,proto3" json:"step,omitempty"`
 	CopiedFrom    string                 `protobuf:"bytes,5,opt,name=copied_from,json=copiedFrom,proto3" json:"copied_from,omitempty"` // the location of the store in which it was finished, if `kedge archive` has brought it here
+	Versions      *Versions              `protobuf:"bytes,6,opt,name=versions,proto3" json:"versions,omitempty"`                       // absent up to release 0.7.0, whose step is that of the name which was written last
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,22 +101,92 @@ func (x *Leg) GetCopiedFrom() string {
 	return ""
 }
 
-// OpenLeg is the leg that was last launched after a finished one, or as a job's first.
+func (x *Leg) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// Mark says how far a job has come with a checkpoint.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Step          int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Versions      *Versions              `protobuf:"bytes,3,opt,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_leg_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_leg_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_leg_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Mark) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Mark) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Mark) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// OpenLeg is the leg that was last launched after a finished one, or as a job's first. It is empty until one is.
+// If it does not start where the finished one ended, it has taken that one back.
 type OpenLeg struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         string                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End           string                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	BeganAt       *int64                 `protobuf:"varint,3,opt,name=began_at,json=beganAt,proto3,oneof" json:"began_at,omitempty"` // the job's step before this leg saved anything; absent if it had no checkpoint
-	EndedId       uint64                 `protobuf:"varint,4,opt,name=ended_id,json=endedId,proto3" json:"ended_id,omitempty"`       // the checkpoint with which this leg's model came to its end, if it has
+	Began         *Mark                  `protobuf:"bytes,3,opt,name=began,proto3" json:"began,omitempty"`                     // where the job stood before this leg saved anything; absent if it had no checkpoint
+	EndedId       uint64                 `protobuf:"varint,4,opt,name=ended_id,json=endedId,proto3" json:"ended_id,omitempty"` // the checkpoint with which this leg's model came to its end, if it has
 	EndedStep     int64                  `protobuf:"varint,5,opt,name=ended_step,json=endedStep,proto3" json:"ended_step,omitempty"`
-	Tries         []string               `protobuf:"bytes,6,rep,name=tries,proto3" json:"tries,omitempty"` // how the IDs of their runs begin, for the last few
+	Tries         []string               `protobuf:"bytes,6,rep,name=tries,proto3" json:"tries,omitempty"`          // how the IDs of their runs begin, for the last few
+	Inherited     bool                   `protobuf:"varint,7,opt,name=inherited,proto3" json:"inherited,omitempty"` // release 0.7.0 finished the leg before, and may have made tries that are not listed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenLeg) Reset() {
 	*x = OpenLeg{}
-	mi := &file_leg_proto_msgTypes[1]
+	mi := &file_leg_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -127,7 +198,7 @@ func (x *OpenLeg) String() string {
 func (*OpenLeg) ProtoMessage() {}
 
 func (x *OpenLeg) ProtoReflect() protoreflect.Message {
-	mi := &file_leg_proto_msgTypes[1]
+	mi := &file_leg_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -140,7 +211,7 @@ func (x *OpenLeg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenLeg.ProtoReflect.Descriptor instead.
 func (*OpenLeg) Descriptor() ([]byte, []int) {
-	return file_leg_proto_rawDescGZIP(), []int{1}
+	return file_leg_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OpenLeg) GetStart() string {
@@ -157,11 +228,11 @@ func (x *OpenLeg) GetEnd() string {
 	return ""
 }
 
-func (x *OpenLeg) GetBeganAt() int64 {
-	if x != nil && x.BeganAt != nil {
-		return *x.BeganAt
+func (x *OpenLeg) GetBegan() *Mark {
+	if x != nil {
+		return x.Began
 	}
-	return 0
+	return nil
 }
 
 func (x *OpenLeg) GetEndedId() uint64 {
@@ -185,27 +256,39 @@ func (x *OpenLeg) GetTries() []string {
 	return nil
 }
 
+func (x *OpenLeg) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
 var File_leg_proto protoreflect.FileDescriptor
 
 const file_leg_proto_rawDesc = "" +
 	"\n" +
-	"\tleg.proto\x12\x05kedge\"r\n" +
+	"\tleg.proto\x12\x05kedge\x1a\frecord.proto\"\x9f\x01\n" +
 	"\x03Leg\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x03R\x04step\x12\x1f\n" +
 	"\vcopied_from\x18\x05 \x01(\tR\n" +
-	"copiedFrom\"\xae\x01\n" +
+	"copiedFrom\x12+\n" +
+	"\bversions\x18\x06 \x01(\v2\x0f.kedge.VersionsR\bversions\"W\n" +
+	"\x04Mark\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\x12+\n" +
+	"\bversions\x18\x03 \x01(\v2\x0f.kedge.VersionsR\bversions\"\xc2\x01\n" +
 	"\aOpenLeg\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1e\n" +
-	"\bbegan_at\x18\x03 \x01(\x03H\x00R\abeganAt\x88\x01\x01\x12\x19\n" +
+	"\x03end\x18\x02 \x01(\tR\x03end\x12!\n" +
+	"\x05began\x18\x03 \x01(\v2\v.kedge.MarkR\x05began\x12\x19\n" +
 	"\bended_id\x18\x04 \x01(\x04R\aendedId\x12\x1d\n" +
 	"\n" +
 	"ended_step\x18\x05 \x01(\x03R\tendedStep\x12\x14\n" +
-	"\x05tries\x18\x06 \x03(\tR\x05triesB\v\n" +
-	"\t_began_atB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\x05tries\x18\x06 \x03(\tR\x05tries\x12\x1c\n" +
+	"\tinherited\x18\a \x01(\bR\tinheritedB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_leg_proto_rawDescOnce sync.Once
@@ -219,17 +302,22 @@ func file_leg_proto_rawDescGZIP() []byte {
 	return file_leg_proto_rawDescData
 }
 
-var file_leg_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_leg_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_leg_proto_goTypes = []any{
-	(*Leg)(nil),     // 0: kedge.Leg
-	(*OpenLeg)(nil), // 1: kedge.OpenLeg
+	(*Leg)(nil),      // 0: kedge.Leg
+	(*Mark)(nil),     // 1: kedge.Mark
+	(*OpenLeg)(nil),  // 2: kedge.OpenLeg
+	(*Versions)(nil), // 3: kedge.Versions
 }
 var file_leg_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: kedge.Leg.versions:type_name -> kedge.Versions
+	3, // 1: kedge.Mark.versions:type_name -> kedge.Versions
+	1, // 2: kedge.OpenLeg.began:type_name -> kedge.Mark
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_leg_proto_init() }
@@ -237,14 +325,14 @@ func file_leg_proto_init() {
 	if File_leg_proto != nil {
 		return
 	}
-	file_leg_proto_msgTypes[1].OneofWrappers = []any{}
+	file_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leg_proto_rawDesc), len(file_leg_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

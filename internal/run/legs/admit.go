@@ -1,13 +1,13 @@
 package legs
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -27,19 +27,25 @@ func Admit(ctx context.Context, st store.Store, r Request) (p Place, err error) 
 	if err != nil {
 		return p, err
 	}
-	if p, err = h.place(ctx, r); err != nil || p.Done {
+	last, err := h.older(ctx)
+	if err != nil {
 		return p, err
 	}
-	p.after = max(p.after, p.Last.GetId(), h.Log.ResetAt)
-	p.open, err = readOpen(ctx, st, p.after)
-	p.stored = proto.CloneOf(p.open)
+	after := max(last.GetId(), h.Log.ResetAt)
+	open, err := ledger.FindOpenLeg(ctx, st, after)
+	if err == nil && open.GetStart() != "" {
+		last, err = h.endingAt(ctx, open.Start, last)
+	}
+	if err == nil {
+		p, err = h.place(ctx, r, last)
+	}
+	p.after, p.open, p.stored = after, open, proto.CloneOf(open)
 	return p, err
 }
 
-func (h *history) place(ctx context.Context, r Request) (Place, error) {
-	last, err := h.previous(ctx)
-	here, unknown := h.Location(ctx)
-	switch err := cmp.Or(err, unknown); {
+// place is given the newest leg that counts as finished.
+func (h *history) place(ctx context.Context, r Request, last *pb.Leg) (Place, error) {
+	switch here, err := h.Location(ctx); {
 	case err != nil:
 		return Place{}, err
 	case last == nil && r.Start != r.First:
@@ -52,7 +58,7 @@ func (h *history) place(ctx context.Context, r Request) (Place, error) {
 	case last == nil || last.End == r.Start:
 		return Place{Last: last}, nil
 	case r.Start == r.First && last.CopiedFrom != "" && last.CopiedFrom != here: // a branch may count its legs anew
-		return Place{after: last.Id}, nil
+		return Place{}, nil
 	case spanOf(last) != r.Span:
 		return Place{}, refusal(ctx, h, last, r.Span)
 	case r.LastStep == 0 || r.LastStep == last.Step:
@@ -61,9 +67,7 @@ func (h *history) place(ctx context.Context, r Request) (Place, error) {
 		return Place{}, errcode.New(errcode.Invalid, "leg %v has finished at step %d, which is past its --last-step %d; correct that, or roll the job back", r.Span, last.Step, r.LastStep)
 	}
 	// It was taken for finished too early, so it goes on.
-	for spanOf(last) == r.Span && err == nil {
-		last, err = h.previous(ctx)
-	}
+	last, err := h.before(ctx, last)
 	return Place{Last: last}, err
 }
 
@@ -71,11 +75,10 @@ func (h *history) place(ctx context.Context, r Request) (Place, error) {
 func refusal(ctx context.Context, h *history, last *pb.Leg, s Span) error {
 	stands := fmt.Sprintf("leg %v cannot run, since the job has finished leg %v, and its next starts at %s", s, spanOf(last), last.End)
 	for leg := last; leg != nil; {
-		before, err := h.previous(ctx)
+		before, err := h.before(ctx, leg)
 		switch {
 		case err != nil:
 			return errcode.New(errcode.Invalid, "%s", stands)
-		case spanOf(before) == spanOf(leg): // it was taken for finished too early
 		case leg.Start == s.Start && before == nil:
 			return errcode.New(errcode.Invalid, "%s. To compute the job again from its first leg, give it a new store", stands)
 		case leg.Start == s.Start:
@@ -88,6 +91,7 @@ func refusal(ctx context.Context, h *history, last *pb.Leg, s Span) error {
 }
 
 // Advances reports whether a checkpoint has work that the legs before this place lack.
-func (p *Place) Advances(k *pb.CheckpointInfo) bool {
-	return k != nil && (p.Last == nil || k.Step > p.Last.Step)
-}
+func (p *Place) Advances(m *pb.Mark) bool { return IsAhead(m, endOf(p.Last)) }
+
+// Precedes reports whether it lacks some of their work.
+func (p *Place) Precedes(m *pb.Mark) bool { return IsBehind(m, endOf(p.Last)) }

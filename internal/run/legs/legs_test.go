@@ -68,7 +68,7 @@ func finishedThree(t *testing.T, entry *pb.Ledger) store.Store {
 	require.NoError(t, ledger.Append(t.Context(), st, entry))
 	for i, leg := range []string{"1", "2", "3"} {
 		r, _ := Parse(leg, "")
-		require.NoError(t, Record(t.Context(), st, r.Span, &pb.CheckpointInfo{Id: uint64(10 * (i + 1)), Step: int64(i + 1)}))
+		require.NoError(t, Record(t.Context(), st, r.Span, int64(i+1), &pb.Mark{Id: uint64(10 * (i + 1)), Step: int64(i + 1)}))
 	}
 	return st
 }

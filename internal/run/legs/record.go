@@ -13,12 +13,14 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// Record says in the store that the job has finished s, with this durable checkpoint.
-func Record(ctx context.Context, st store.Store, s Span, last *pb.CheckpointInfo) error {
+// Record says in the store that the job has finished s at a step, with this durable checkpoint.
+func Record(ctx context.Context, st store.Store, s Span, step int64, last *pb.Mark) error {
 	if err := setup.Check(ctx, st); err != nil { // the write would make a directory where a store has been moved away
 		return err
+	} else if err := ledger.WriteOpenLeg(ctx, st, last.Id, &pb.OpenLeg{}); err != nil {
+		return err
 	}
-	return ledger.WriteLeg(ctx, st, &pb.Leg{Start: s.Start, End: s.End, Id: last.Id, Step: last.Step})
+	return ledger.WriteLeg(ctx, st, &pb.Leg{Start: s.Start, End: s.End, Id: last.Id, Step: step, Versions: last.Versions})
 }
 
 // history reads the legs from which the job descends, and only as many as are asked for.
@@ -27,6 +29,7 @@ type history struct {
 	ledger.Past
 	descent *pb.Descent
 	ids     []uint64 // of those that are yet to be read, oldest first
+	later   *pb.Mark // of the last that was read, or of the job's newest checkpoint; nil if neither is known
 }
 
 func readHistory(ctx context.Context, st store.Store) (*history, error) {
@@ -40,24 +43,40 @@ func readHistory(ctx context.Context, st store.Store) (*history, error) {
 	}
 	h := &history{Store: st, Past: past, descent: past.Descent()}
 	if head := past.Head; head != nil {
-		h.descent.Add(head.Id, StepOf(head.Step, head.Versions), nil)
+		h.later = &pb.Mark{Step: head.Step, Versions: head.Versions}
 	}
 	h.ids = slices.DeleteFunc(ids, func(id uint64) bool { return id > past.Log.Floor || !h.descent.Covers(id, math.MinInt64) })
 	return h, nil
 }
 
-// previous returns the newest leg that it has not returned yet, or nil.
-func (h *history) previous(ctx context.Context) (none *pb.Leg, _ error) {
+// older returns the newest record that the job descends from and that it has not returned yet, or nil.
+func (h *history) older(ctx context.Context) (none *pb.Leg, _ error) {
 	for i, id := range slices.Backward(h.ids) {
 		leg, err := h.read(ctx, id)
 		if h.ids = h.ids[:i]; err != nil {
 			return nil, err
-		} else if h.descent.Covers(id, leg.Step) {
-			h.descent.Add(id, leg.Step-1, nil) // each leg ends at a later step than the one before
+		} else if h.descent.Covers(id, leg.Step) && (h.later == nil || !IsBehind(h.later, endOf(leg))) {
+			h.later = endOf(leg)
 			return leg, nil
 		}
 	}
 	return none, nil
+}
+
+// endingAt returns the leg that leads to a start, or nil if the count begins there. It looks from a record back.
+func (h *history) endingAt(ctx context.Context, start string, leg *pb.Leg) (_ *pb.Leg, err error) {
+	for leg != nil && leg.Start == start { // it was taken for finished too early
+		leg, err = h.older(ctx)
+	}
+	if leg.GetEnd() != start {
+		return nil, err
+	}
+	return leg, nil
+}
+
+// before returns the leg that leads to the last one that was returned, or nil.
+func (h *history) before(ctx context.Context, leg *pb.Leg) (*pb.Leg, error) {
+	return h.endingAt(ctx, leg.Start, leg)
 }
 
 func (h *history) read(ctx context.Context, id uint64) (*pb.Leg, error) {

@@ -1,8 +1,9 @@
 // Package legs lets a workflow tool run one job as a row of legs, each with a `kedge run` of its own.
 //
-// The store has a file for each leg that has finished, which names its last checkpoint and is never changed. The leg counts for
+// The store has a file for each leg that has finished, which names its last checkpoint. The leg counts for
 // as long as the job descends from that checkpoint. So whatever takes the job back, such as a rollback, takes its legs back too.
-// Another file says which leg was launched next, from which step, and whether its model has come to its end.
+// Another file says which leg was launched next, from where, and whether its model has come to its end.
+// The legs form a chain: one counts only if the next that was launched starts at its end.
 package legs
 
 import (
@@ -65,11 +66,3 @@ func (s Span) String() string {
 }
 
 func spanOf(leg *pb.Leg) Span { return Span{leg.GetStart(), leg.GetEnd()} }
-
-// StepOf returns how far a job has come with a checkpoint. A VeloC checkpoint's own step is that of one name, which may count apart.
-func StepOf(step int64, versions *pb.Versions) int64 {
-	for _, v := range versions.GetNames() {
-		step = max(step, v.Number)
-	}
-	return step
-}
