@@ -112,11 +112,11 @@ func passTo(claim *pb.Ledger, allocation string) {
 	claim.Handover.Donors, claim.Allocation = slices.DeleteFunc(donors, func(a string) bool { return a == allocation }), allocation
 }
 
-// keepDonors is for a claim of this agent's own. An allocation that has died beside its successor may yet come back, and if it
-// died in a drain, with anything that it could have saved. That holds even if this agent never saw it alive.
+// keepDonors is for a claim of this agent's own. An allocation that has died beside its successor may yet come back, with anything
+// that it could have saved, since the log tells only of drains. That holds even if this agent never saw it alive.
 // Keepers have the job for whoever comes, so any agent that follows them is their successor.
 func (w *Watcher) keepDonors(claim *pb.Ledger) {
-	undrained := len(claim.Unfinished) > 0 || claim.Job != "" && claim.Floor == 0
+	mayHaveSaved := claim.Job != "" || len(claim.Unfinished) > 0
 	follows := w.role == heir || w.role == stranger && claim.Keeping != nil
 	died := claim.Handover == nil && follows && !w.lease.GetEnded()
 	if died || claim.Handover != nil {
@@ -124,7 +124,7 @@ func (w *Watcher) keepDonors(claim *pb.Ledger) {
 		passTo(claim, w.Hello.Allocation)
 		claim.Handover.Unasked = unasked
 	}
-	if died && undrained {
+	if died && mayHaveSaved {
 		claim.Handover.Newest = catalog.LastIDBefore(claim.Epoch)
 	}
 }

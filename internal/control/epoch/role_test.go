@@ -128,3 +128,12 @@ func TestALateSuccessorKeepsAsADonorAnAllocationThatDiedInADrain(t *testing.T) {
 	require.True(t, claim.Handover.Unasked)
 	require.NotZero(t, claim.Handover.Newest, "a restore waits for it")
 }
+
+// Between two drains, or while they rest, the log has no word of the checkpoints that are saved.
+func TestAnAllocationThatDiedBetweenDrainsMayHaveNewerCheckpoints(t *testing.T) {
+	w := watcher(t, t.TempDir(), "b")
+	w.role = heir
+	claim := &pb.Ledger{Epoch: 2, Allocation: "a", Job: "model", Floor: 1}
+	w.keepDonors(claim)
+	require.NotZero(t, claim.Handover.Newest)
+}
