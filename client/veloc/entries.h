@@ -75,6 +75,8 @@ bool saved_claim_side_files(const char *name, const char *routed);
 bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *token);
 /* A token for the next checkpoint, which is the same on every rank that has MPI. */
 uint64_t saved_next_token(void);
+/* What all of this job's tokens have in common. */
+unsigned saved_job_mark(void);
 /* Whether a run of this job made the token, even one that has been rolled back. */
 bool saved_is_of_job(uint64_t token);
 /* Comes before each checkpoint, on every rank: fetches the other names, if it does not hold them already. A run that starts afresh carries only its own. */

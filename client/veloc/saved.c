@@ -131,6 +131,8 @@ bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *
 
 uint64_t saved_next_token(void) { return ++last_token; }
 
+unsigned saved_job_mark(void) { return (unsigned)(last_token >> 40); }
+
 bool saved_is_of_job(uint64_t token) { return token && !((token ^ last_token) & JOB_BITS); }
 
 /* An open file outlives the checkpoint call that takes the restored ones away. */

@@ -52,7 +52,8 @@ bool writer_find_due(const char *directory, unsigned id, const char *name, struc
 bool writer_is_due(const char *directory, unsigned id, const struct writer *writer);
 bool writer_has_stamp(const struct writer *writer, const struct stat *info);
 
-/* Enters this process's run in ID.runs. Unless it is writing a file, it does so only if some have been written. */
+/* Enters this process's run in JOB-ID.runs, since jobs may share the directory. Unless it is writing a file, it does so only if
+ * the job may have written some. */
 bool writer_begin_run(const char *directory, unsigned id, bool is_writing);
 
 #pragma GCC visibility pop
