@@ -38,7 +38,7 @@ A collection can age the file before Kedge looks. So it lists the youngest gener
 | The new file | How Kedge knows that it has that one |
 |---|---|
 | A text file | It holds the file that it is asking, and is not yet ready. |
-| A buffer | It holds nothing when it asks. But it next calls `tell` on the file below, which it holds by then, and Kedge answers that one call. An output whose buffer was never confirmed is refused. |
+| A buffer | It holds nothing when it asks. But it next calls `tell` on the file below, which it holds by then, and Kedge answers that one call. If [that call never comes](bugs/python-asked-writable-refused.md), the next save searches as far as the mark. |
 | A `FileIO` | It is new, is for writing, and has no name yet. Another thread's may pass for it, and that thread then searches on. At worst the descriptor has no known file, and is refused. On a descriptor that has one, Kedge takes no such sign. |
 
 A search that finds nothing, as when the program itself calls `writable`, ends at a mark: an object that Kedge made before its last whole search. Nothing newer is in an older generation than the mark.

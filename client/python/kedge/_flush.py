@@ -13,16 +13,16 @@ import gc
 import gzip
 import inspect
 import io
-import itertools
 import operator
 import os
 import sys
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from . import _core
 from ._handle import Handle
+from ._objects import instances_of
 
 _BUFFERS = (io.BufferedWriter, io.BufferedRandom)
 _FILES = (io.TextIOWrapper, *_BUFFERS, io.FileIO)
@@ -44,22 +44,8 @@ def _descriptor(file: io.IOBase) -> int:
     return -1
 
 
-def _is_lowest_layer(file: io.IOBase) -> bool:
-    """Its flush reaches no other of Python's files, though it may write to one through a program's own stream."""
-    return not isinstance(getattr(file, "buffer", getattr(file, "raw", None)), _FILES)
-
-
-def _files_among(*generation: int, newest: int = 0) -> Iterator[io.IOBase]:
-    """Give this to list, which then runs no Python code, and lets go of all other objects before it returns.
-
-    Another thread could not resize a tuple while that is listed, and a file that stayed listed would not be closed.
-    """
-    lists = map(operator.itemgetter(slice(-newest, None)), itertools.starmap(gc.get_objects, [generation]))
-    # Each comes once as itself, and once for its type. A tee would store itself, and isinstance runs a proxy's code.
-    twice: Iterator[Any] = itertools.chain.from_iterable(
-        map(itertools.repeat, itertools.chain.from_iterable(lists), itertools.repeat(2))
-    )
-    return itertools.compress(twice, map(_ANY_FILE.__subclasscheck__, map(type, twice)))
+def _on_descriptor(files: dict[int, weakref.ref[io.IOBase]], fd: int) -> list[io.IOBase]:
+    return [file for reference in list(files.values()) if (file := reference()) is not None and _descriptor(file) == fd]
 
 
 def _is_being_opened(file: io.IOBase) -> bool:
@@ -90,6 +76,7 @@ class _Files:
 
     def __init__(self) -> None:
         self._known: dict[int, weakref.ref[io.IOBase]] = {}
+        self._unconfirmed: dict[int, weakref.ref[io.IOBase]] = {}  # an unknown file may lie over each
         self._mark = io.BytesIO()  # every file that is older than this is known
         for printer in sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__:
             buffer = getattr(printer, "buffer", None)
@@ -98,7 +85,7 @@ class _Files:
         _COMPRESSOR.__new__ = staticmethod(self._new_compressor)  # type: ignore[assignment]
         io.IOBase.__init_subclass__ = classmethod(_plain(self._new_class))  # type: ignore[assignment]
         self._follow_class(io.IOBase)
-        self._note(list(_files_among()))  # any older file may come to lead to an output, as by os.dup2
+        self._note(list(instances_of(_ANY_FILE)))  # any older file may come to lead to an output, as by os.dup2
 
     def _hear(self, event: str, arguments: tuple[object, ...]) -> None:
         if event == "open" and len(arguments) == 3:
@@ -141,15 +128,23 @@ class _Files:
 
     def _find_above(self, below: io.IOBase) -> None:
         """A text file holds the one below when it asks. A buffer does only at its next question, which is `tell`."""
-        is_raw = not isinstance(below, _BUFFERS)
+        is_raw = not isinstance(below, (io.TextIOWrapper, *_BUFFERS))
         found = self._find(
             lambda file, is_new: _is_being_laid_over(below, file) or (is_raw and is_new and _is_empty_buffer(file))
         )
         if found is not None and not _is_being_laid_over(below, found):
             vars(below)["tell"] = _Confirmation(self, below)
+            self._unconfirmed[id(below)] = weakref.ref(below, functools.partial(self._unconfirmed.pop, id(below)))
 
     def confirm(self, below: io.IOBase) -> None:
+        self._unconfirmed.pop(id(below), None)
+        vars(below).pop("tell", None)
         self._find(lambda file, _: _is_being_laid_over(below, file))
+
+    def confirm_all(self, fd: int) -> None:
+        """No call of `tell` comes if the buffer was another thread's, and the question the program's own."""
+        for below in _on_descriptor(self._unconfirmed, fd):
+            self.confirm(below)
 
     def _note(self, objects: Iterable[Any]) -> None:
         for file in objects:
@@ -164,7 +159,7 @@ class _Files:
         """Notes ever older files, until it has the wanted one, which it returns, or has all that there are."""
         mark, next_mark = self._mark, io.BytesIO()
         for generation, newest in ((0,), _FEW_OBJECTS), ((0,), 0), ((1,), 0), ((), 0):
-            files = list(_files_among(*generation, newest=newest))
+            files = list(instances_of(_ANY_FILE, *generation, newest=newest))
             found = next((file for file in files if is_wanted(file, id(file) not in self._known)), None)
             self._note(files)
             if found is not None or any(file is mark for file in files):  # nothing newer is in an older generation
@@ -180,14 +175,10 @@ class _Files:
         """The collector lists the files of gc.freeze only once they are thawed."""
         if not self.of(fd) and gc.get_freeze_count():
             gc.unfreeze()
-            self._note(list(_files_among()))
+            self._note(list(instances_of(_ANY_FILE)))
 
     def of(self, fd: int) -> list[io.IOBase]:
-        return [
-            file
-            for reference in list(self._known.values())
-            if (file := reference()) is not None and _descriptor(file) == fd
-        ]
+        return _on_descriptor(self._known, fd)
 
 
 class _Confirmation:
@@ -201,7 +192,6 @@ class _Confirmation:
         if below is None:
             raise ValueError("I/O operation on closed file")
         self._files.confirm(below)
-        vars(below).pop("tell", None)
         return below.tell()
 
 
@@ -218,13 +208,11 @@ def flush_outputs(handle: Handle, *, loading: bool) -> None:
         try:
             if loading:
                 follow_files().search(fd)
+            follow_files().confirm_all(fd)
             files = follow_files().of(fd)
             if any(isinstance(file, _COMPRESSOR) for file in files):
                 return _COMPRESSED_FILE
-            if any(isinstance(vars(file).get("tell"), _Confirmation) for file in files):
-                return _UNDECLARED_FILE
-            rounds = max(1, sum(map(_is_lowest_layer, files)))  # a flush may fill a file that has had its turn
-            for file in files * rounds:
+            for file in files * len(files):  # a flush may fill a file that has had its turn
                 file.flush()
         except OSError:
             return _NEVER_WRITTEN

@@ -102,6 +102,7 @@ WAYS = {
     "later buffer": over_a_raw_file,
     "own stream": lambda path, _: io.TextIOWrapper(io.BufferedWriter(Tee(io.FileIO(path, "a")))),
     "two own streams": lambda path, _: io.TextIOWrapper(Tee(io.BufferedWriter(Tee(open(path, "ab"))))),  # noqa: SIM115
+    "two buffers": lambda path, _: io.TextIOWrapper(io.BufferedWriter(open(path, "ab"), 1 << 20)),  # noqa: SIM115
     "later class": over_a_later_class,
     "aged text": lambda path, _: AgedText(path),
     "aged buffer": lambda path, _: AgedBuffer(path),
@@ -128,6 +129,34 @@ def test_a_save_flushes_a_file_without_a_search(k, tmp_path, monkeypatch, way):
         with monkeypatch.context() as patch:
             patch.delattr(gc, "get_objects")
             k.save(1, {}, required=True)
+        assert path.read_text() == "1\n"
+
+
+def test_a_save_flushes_each_of_many_buffers(k, tmp_path):
+    path = k.output_path(tmp_path / "rows")
+    with io.BufferedWriter(io.BufferedWriter(open(path, "ab"))) as rows:
+        rows.write(b"1\n")
+        k.save(1, {}, required=True)
+        assert path.read_text() == "1\n"
+
+
+@pytest.mark.parametrize(("mode", "buffering"), [("a", -1), ("ab", -1), ("ab", 0)])
+def test_a_program_may_ask_its_file_while_another_thread_makes_one(k, tmp_path, mode, buffering):
+    with open(k.output_path(tmp_path / "rows"), mode, buffering) as rows:
+        rows.decoy = io.BufferedWriter.__new__(io.BufferedWriter)
+        assert rows.writable()
+        k.save(1, {}, required=True)
+
+
+def test_a_file_that_never_calls_tell_is_not_mistaken_for_another_threads(k, tmp_path):
+    path = k.output_path(tmp_path / "rows")
+    stream, rows = Tee(io.FileIO(path, "a")), Table.__new__(Table)
+    gc.collect()
+    stream.decoy = io.BufferedWriter.__new__(io.BufferedWriter)
+    rows.__init__(stream)
+    with rows:
+        rows.write("1\n")
+        k.save(1, {}, required=True)
         assert path.read_text() == "1\n"
 
 
