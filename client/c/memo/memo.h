@@ -51,6 +51,12 @@ struct memos {
   uint64_t maker;    /* the launch that computed the last of them */
   uint64_t key;      /* the hash of that of the one that is under way */
   struct items list; /* and its fields */
+  struct turns {
+    const int *result; /* where the call that began the last set-up wanted it */
+    bool ended_elsewhere; /* the call that ended it wanted it in another variable */
+    uint64_t calls;       /* of checkpoints, before it */
+    uint32_t in_a_row;    /* set-ups with its key, and no checkpoint between */
+  } turns;
   struct draft draft;
   struct recalled recalled;
   char note[KEDGE_ERROR_BYTES]; /* why it is not remembered, or else why it was not recalled */
