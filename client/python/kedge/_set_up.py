@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import hashlib
 import os
@@ -10,14 +11,16 @@ import stat
 import sys
 import time
 import zipimport
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from importlib.machinery import SourceFileLoader, SourcelessFileLoader
 from pathlib import Path
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 from . import _core, _fields
 from ._errors import InvalidError
 from ._handle import Handle
+from ._objects import instances_of
 from ._place import Block, Same
 from ._saved import Saved
 
@@ -48,7 +51,7 @@ class SetUps:
             handle.check(code.value)
         self._under_way = True
         try:
-            values = self._recall() if lib.kedge_is_loading(handle) else self._remember(compute(), self._summed)
+            values = self._recall() if lib.kedge_is_loading(handle) else self._remember(compute, self._summed)
         except BaseException as error:
             lib.kedge_cancel(handle, _core.reason(f"the program raised {error!r} during its set-up"))
             raise
@@ -62,14 +65,16 @@ class SetUps:
         saved = Saved(self._handle, 0, 0)
         return {name: saved[name] for name in saved}
 
-    def _remember(self, values: Mapping[str, object], summed: set[str]) -> dict[str, Any]:
+    def _remember(self, compute: Callable[[], Mapping[str, object]], summed: set[str]) -> dict[str, Any]:
+        with _listing_loads() as loaded:
+            values = compute()
         if isinstance(values, Mapping) and any(isinstance(value, (Block, Same)) for value in values.values()):
             raise InvalidError("a set-up serves only the same ranks; give its values without Block or Same")
         if self._why_unsummed:
             self._lib.kedge_set_up_unsummed(self._handle, _core.reason(self._why_unsummed))
         fields = _fields.of_state(values)
         self._handle.check(self._lib.kedge_packed_fields(self._handle, fields.pack()))
-        for file in sorted(_own_modules() - summed):
+        for file in sorted((_own_modules() | set(filter(_is_own, loaded))) - summed):
             self._lib.kedge_set_up_loaded(self._handle, _core.text(file))
         return dict(values)
 
@@ -78,24 +83,52 @@ class _UnsummedError(Exception):
     """Nothing shows which code a module was loaded from."""
 
 
+def _is_own(file: str) -> bool:
+    prefixes = "|".join(re.escape(prefix.rstrip("/")) for prefix in (sys.prefix, sys.base_prefix))
+    return file.endswith((".py", ".pyc")) and not re.match(rf"({prefixes})/lib(64)?/python\d[^/]*/", file)
+
+
+def _namespaces() -> list[dict[str, Any]]:
+    """A module that is loaded by its path need not be in sys.modules, and its functions may outlive it."""
+    found = {id(function.__globals__): function.__globals__ for function in list(instances_of(FunctionType))}
+    for module in [*list(sys.modules.values()), *list(instances_of(ModuleType))]:  # the second lacks those of gc.freeze
+        if issubclass(type(module), ModuleType):
+            members = object.__getattribute__(module, "__dict__") or {}  # a plain look would load a lazy one
+            if type(module) is ModuleType or os.path.isabs(str(members.get("__file__"))):
+                found[id(members)] = members
+    return list(found.values())
+
+
 def _own_modules() -> set[str]:
     """Returns their files, or the archives that hold them."""
     if "KEDGE_MEMO" not in os.environ:  # nothing is remembered
         return set()
-    prefixes = "|".join(re.escape(prefix.rstrip("/")) for prefix in (sys.prefix, sys.base_prefix))
-    installed = re.compile(rf"({prefixes})/lib(64)?/python\d[^/]*/")
-    files = set()
-    for name, module in list(sys.modules.items()):
-        if not issubclass(type(module), ModuleType):
-            continue
-        members = object.__getattribute__(module, "__dict__")  # a plain look would load a lazy one
+    files, main = set(), getattr(sys.modules.get("__main__"), "__dict__", None)
+    for members in _namespaces():
         file = members.get("__file__")
-        if not isinstance(file, str) or not (type(module) is ModuleType or os.path.isabs(file)):
-            continue
-        if name == "__main__" or (file.endswith((".py", ".pyc")) and not installed.match(file)):
+        if isinstance(file, str) and (members is main or _is_own(file)):
             loader = members.get("__loader__")
             files.add(loader.archive if isinstance(loader, zipimport.zipimporter) else file)
     return files
+
+
+@contextlib.contextmanager
+def _listing_loads() -> Iterator[set[str]]:
+    """A set-up may load a module and let go of it. An audit hook would see that too, but could never be removed."""
+    files: set[str] = set()
+
+    def listing(get_code: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
+        def listed(loader: Any, fullname: str) -> Any:
+            files.add(os.path.abspath(loader.path))
+            return get_code(loader, fullname)
+
+        return listed
+
+    with contextlib.ExitStack() as undo:
+        for kind in SourceFileLoader, SourcelessFileLoader:
+            undo.callback(setattr, kind, "get_code", kind.get_code)
+            type.__setattr__(kind, "get_code", listing(kind.get_code))
+        yield files
 
 
 def _process_began() -> float:
