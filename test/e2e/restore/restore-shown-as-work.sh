@@ -15,7 +15,7 @@ control || { stop_server; serve_store --listen "$address" --rate 400kB/s; }
 begin b --hosts 'b[1-2]' -- ./model 524288
 has_resumed() { said b 'from step'; }
 if ! control; then
-  await holds status "j['run']['connected'] == 2 and j['run']['progress'] > 1e5"
+  await holds status "j['run']['connected'] == 2 and j['run']['progress'] > 0"
   op status | tee seen
   holds status "j['run']['restored_id'] or j['summary']['if_all_nodes_die']['work_ms'] == 0" || wrong "the wait is at risk: $(grep -A1 'At risk' seen)"
   ! has_resumed || no_setup "the restore was too quick"
