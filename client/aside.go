@@ -14,12 +14,13 @@ func SetOutputAside(name string) error {
 }
 
 // BeginGivenOutput is SetOutputAside for a file of --output. It reports whether it has put a copy of the saved rows at the name.
-func BeginGivenOutput(name string, resumed bool) (bool, error) {
+// With again, the launch will restore what the last one did.
+func BeginGivenOutput(name string, resumed, again bool) (bool, error) {
 	var s cStrings
 	defer s.free()
 	var text [C.KEDGE_ERROR_BYTES]C.char
 	var seeded C.bool
-	err := errorOf(C.kdg_begin_given(s.add(name), C.bool(resumed), &seeded, &text[0]), &text[0])
+	err := errorOf(C.kdg_begin_given(s.add(name), C.bool(resumed), C.bool(again), &seeded, &text[0]), &text[0])
 	return bool(seeded), err
 }
 

@@ -11,8 +11,9 @@
 uint64_t kdg_output_epoch(const char *name, uint64_t store, bool *foreign);
 /* Frees the name, so that a program which empties that file as it starts cannot empty the saved rows. */
 int kdg_set_aside(const char *name, char text[KEDGE_ERROR_BYTES]);
-/* The same for a file of --output, which the program is known to open. If the job has been saved, the name gets a copy of the rows: see seed.c. */
-int kdg_begin_given(const char *name, bool resumed, bool *seeded, char text[KEDGE_ERROR_BYTES]);
+/* The same for a file of --output, which the program is known to open. If the job has been saved, the name gets a copy of the rows: see seed.c.
+ * again says that the launch will restore what the last one did. */
+int kdg_begin_given(const char *name, bool resumed, bool again, bool *seeded, char text[KEDGE_ERROR_BYTES]);
 bool kdg_has_unused_seed(const char *name);
 /* For such a file, once the run has exited with 0. KEDGE_EUNSAFE says that the job must be launched again: see trial.c. */
 int kdg_judge_given(const char *name, char text[KEDGE_ERROR_BYTES]);

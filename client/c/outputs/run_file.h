@@ -253,7 +253,7 @@ bool kdg_is_shield_text(const char *target);
 
 /* seed.c. The first two are for `kedge run`, and the first gives SEEDED if it has made the file. */
 enum { SEEDED = KEDGE_NONE };
-int kdg_seed_launch(const struct run_file *b, bool resumed, char *text);
+int kdg_seed_launch(const struct run_file *b, bool resumed, bool rowless, char *text);
 bool kdg_has_own_entry(const char *path);
 bool kdg_is_unread(const struct run_file *b, const struct stat *info);
 bool kdg_forget_seed(const struct run_file *b);

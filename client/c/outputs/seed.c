@@ -69,11 +69,11 @@ static bool copy_spare(const struct run_file *b, int spare, int64_t bytes) {
 }
 
 /* The note comes first, so that no seed can pass for the program's own rows. It says 0 if the restore may find rows, and the file has none. */
-int kdg_seed_launch(const struct run_file *b, bool resumed, char *text) {
+int kdg_seed_launch(const struct run_file *b, bool resumed, bool rowless, char *text) {
   char number[SEED_NOTE_BYTES];
   struct stat info = {0};
   int spare = open_spare(b, &info), code = KEDGE_OK;
-  int64_t bytes = resumed ? info.st_size : 0;
+  int64_t bytes = resumed && !rowless ? info.st_size : 0;
   snprintf(number, sizeof number, "%" PRId64, bytes);
   if ((resumed || info.st_size) && !is_bare(b)) {
     if (!symlink(number, b->seed_note) && (!bytes || copy_spare(b, spare, bytes))) code = bytes ? SEEDED : KEDGE_OK;

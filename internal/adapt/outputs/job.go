@@ -7,6 +7,7 @@ import (
 	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -14,7 +15,8 @@ import (
 type job struct {
 	store      string
 	run        *pb.RunStatus
-	hasOutputs bool // in its newest checkpoint
+	newest     uint64 // its checkpoint
+	hasOutputs bool   // in that
 }
 
 // Observe gives the job's store, and the leader's latest word. Call it before each move.
@@ -22,7 +24,7 @@ func (k *Guard) Observe(store string, status *pb.Status) {
 	if k == nil {
 		return
 	}
-	k.job.Store(&job{store, status.GetRun(), status.GetOutputs()})
+	k.job.Store(&job{store, status.GetRun(), facts.Newest(status).GetId(), status.GetOutputs()})
 	// A rollback commits its source's record again, and the source may go once the job has saved.
 	listed := map[uint64]*pb.CheckpointInfo{}
 	for _, c := range status.GetCheckpoints() {

@@ -50,6 +50,7 @@ type Guard struct {
 
 	mu        sync.Mutex          // is held while files move
 	stamp     uint64              // the store's, or 0 until it has been read
+	seededFor uint64              // the checkpoint that the last launch was to restore
 	runBefore string              // the latest when the shelter was filled
 	named     map[string]bool     // each output that was set aside, and whether the command line gives it
 	taken     map[string]struct{} // those that a launch has taken over; a rank that died may have left its empty file beside one

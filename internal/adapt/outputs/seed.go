@@ -16,6 +16,10 @@ import (
 func (k *Guard) freeNames(ctx context.Context) error {
 	j := k.job.Load()
 	resumed, reuse := j != nil && j.hasOutputs, k.relaunching.Swap(false)
+	again := resumed && reuse && j.newest == k.seededFor
+	if resumed {
+		k.seededFor = j.newest
+	}
 	k.seeded.Clear()
 	return k.each(ctx, func(name string) (err error) {
 		if !k.named[name] {
@@ -23,7 +27,7 @@ func (k *Guard) freeNames(ctx context.Context) error {
 		}
 		seeded := reuse && client.HasUnusedSeed(name)
 		if !seeded {
-			seeded, err = client.BeginGivenOutput(name, resumed)
+			seeded, err = client.BeginGivenOutput(name, resumed, again)
 		}
 		if seeded {
 			k.seeded.Store(name, nil)
