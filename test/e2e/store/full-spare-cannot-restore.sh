@@ -17,6 +17,7 @@ launch first "$work" 1 durable "touch$T/durable" "await$T/go" $calls "touch$T/sa
 within 120 test -e "$T/durable" || no_setup "the first run: $(cat "$T/first")"
 [ "$STORE" = up ] || mv "$S" "$T/away"
 touch "$T/go"; within 120 test -e "$T/saved" || no_setup "the first run: $(cat "$T/first")"
+await said first ".*\\(step \\|t\\)$((FITS + 2))[ :]" # another rank may have made that file before this one has spoken
 grep '^rank 0' "$T/first"
 for step in $(seq $((FITS + 2))); do
     if said first "saved step $step"; then newest=$step
