@@ -56,10 +56,12 @@ void kdg_date_call(const kedge_t *k, int64_t step) {
   usleep(20000);
 }
 
-/* Begins a call of kedge_advise. The second after the first checkpoint lies between two, unless every step has one.
- * The rehearsal sees the file, and in one of its runs has the job stop there. */
+/* Begins a call of kedge_advise. The rehearsal names one of those after the first checkpoint, or else it is the second.
+ * It sees the file, and in some of its runs has the job stop there. */
 bool kdg_must_await_stop(kedge_t *k) {
-  if (!k->rehearsed || !k->session->calls || ++k->session->advices != 2) return false;
+  if (!k->rehearsed || !k->session->calls) return false;
+  const char *nth = kdg_env("KEDGE_REHEARSAL_STOP_AT");
+  if (++k->session->advices != (nth ? strtoull(nth, NULL, 10) : 2)) return false;
   const char *cue = kdg_env("KEDGE_REHEARSAL_ADVICE_CUE");
   int fd = cue ? open(cue, O_WRONLY | O_CREAT | O_CLOEXEC, 0600) : -1;
   bool waits = fd >= 0 && ends_by("stop");

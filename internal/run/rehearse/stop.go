@@ -15,36 +15,72 @@ const stopPatience = 6
 var errGoesOn = errors.New("the job does not stop when it is advised to, so no resume from a stop was tried")
 
 // tryStop returns no error if a job that is stopped between two checkpoints then agrees with the unbroken run.
+// The first advice after a checkpoint may be in that checkpoint's own step. Of two in a row, one lies between checkpoints, unless all have one.
 func (r *rehearsal) tryStop(ctx context.Context, whole leg) error {
 	if !r.unbroken.asksAdvice {
 		return nil
 	}
-	t, err := r.take(ctx, "stopped", leg{kept: stopPatience, held: true, end: stop}, leg{kept: whole.kept - 1, held: whole.held, end: whole.end})
-	r.killed = nil // the search for forgotten state would not stop there
+	t, err := r.stopAt(ctx, "stopped", whole, 2)
 	if errors.Is(err, errGoesOn) {
 		r.Say(err.Error())
 		return nil
-	} else if err != nil {
+	} else if err != nil || !r.unbroken.saved(t.from) {
 		return err
+	}
+	if _, err = r.stopAt(ctx, "stopped-2", whole, 3); errors.Is(err, errGoesOn) {
+		return nil // it does not ask so often
+	}
+	return err
+}
+
+// saved reports whether the take has a checkpoint of a step.
+func (t *take) saved(step int64) bool {
+	return slices.ContainsFunc(t.checkpoints, func(k checkpoint) bool { return k.step == step })
+}
+
+// stopAt stops the job at one of the calls for advice that follow its first checkpoint, and judges its resume.
+func (r *rehearsal) stopAt(ctx context.Context, name string, whole leg, advice int) (*take, error) {
+	stopped := leg{kept: stopPatience, held: true, end: stop, env: []string{fmt.Sprint("KEDGE_REHEARSAL_STOP_AT=", advice)}}
+	t, err := r.take(ctx, name, stopped, leg{kept: whole.kept - 1, held: whole.held, end: whole.end})
+	r.killed = nil // the search for forgotten state would not stop there
+	if err != nil {
+		return nil, err
 	}
 	c, err := r.compare(r.unbroken, t)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	// A stop may leave files of its own. Where the steps only count the checkpoints, as SCR's do, it also shifts all that bears one.
-	all, named := r.unbroken.checkpoints, r.namedOutputs(r.unbroken)
-	counted := all[1].step == all[0].step+1
-	c.differences = slices.DeleteFunc(c.differences, func(d difference) bool {
-		return d.how == isExtra || counted && (d.path == "" || !matches(named, d.path))
-	})
-	switch {
+	switch c = r.apartFromStop(c, t); {
 	case len(c.differences) > 0:
-		return found(BadRestart, "after a stop at step %d, %s. It agreed when it resumed from its regular checkpoints, "+
-			"so they lack something that matters only between two, such as a running sum", t.from, c)
-	case len(c.outputs) == 0 && (counted || len(c.checkpoints) == 0):
-		r.Say(fmt.Sprintf("the job resumes from a stop at step %d, but has nothing to compare then; name its results with --compare", t.from))
+		return nil, found(BadRestart, "after a stop at step %d, %s. It agreed when it resumed from its regular checkpoints, so they lack something that matters only between two, "+
+			"such as a running sum. Leave out what a stop itself changes, such as a count of checkpoints, with --ignore", t.from, c)
+	case len(c.outputs) == 0 && len(c.checkpoints) == 0:
+		r.Say(fmt.Sprintf("the job resumes from a stop at step %d, but has nothing to compare then; name its results with --compare, and let it finish", t.from))
 	default:
 		r.Say(fmt.Sprintf("a resume from a stop at step %d agrees too", t.from))
 	}
-	return nil
+	return t, nil
+}
+
+// apartFromStop takes out of a comparison what the stop itself has changed. It may leave files of its own, and move the last checkpoint.
+func (r *rehearsal) apartFromStop(c comparison, t *take) comparison {
+	// It shifts all later checkpoints, and all that tells of them, if the job counts from its last one, or if steps only count them, as SCR's do.
+	all := r.unbroken.checkpoints
+	shifted := all[1].step == all[0].step+1 || len(t.checkpoints) == 0 || !r.unbroken.saved(t.checkpoints[0].step)
+	// Runs that are cut short at other steps are alike only in the files to which they append.
+	uneven := (t.stopped || r.unbroken.stopped) && t.end() != r.unbroken.end()
+	named := r.namedOutputs(r.unbroken)
+	changed := func(path string) bool {
+		return shifted && !matches(named, path) || uneven && !slices.Contains(r.unbroken.protected, path)
+	}
+	c.differences = slices.DeleteFunc(c.differences, func(d difference) bool {
+		if d.path == "" {
+			return shifted || d.at == ""
+		}
+		return d.how == isExtra || changed(d.path)
+	})
+	if c.outputs = slices.DeleteFunc(c.outputs, changed); shifted {
+		c.checkpoints = nil
+	}
+	return c
 }

@@ -346,7 +346,8 @@ func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
 		final[i] = fmt.Sprint(i + 1)
 	}
 	argv := slices.Concat([]string{r.kedge, "run", "--max-failures=1", fmt.Sprint("--ranks=", ranks), fmt.Sprint("--launcher=", r.Launcher)}, r.Watch.Flags(), v.flags)
-	if l.crashAfter == 0 { // a crash that follows a save is not one of --max-failures
+	// A crash that follows a save is not one of --max-failures. A job that is told to stop may exit with any status.
+	if l.crashAfter == 0 && l.end != stop {
 		argv = append(argv, "--no-retry="+strings.Join(final, ","))
 	}
 	argv = append(argv, "--")

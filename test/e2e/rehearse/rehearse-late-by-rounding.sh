@@ -1,7 +1,7 @@
 #!/bin/bash
 # A right model writes each five-day mean to a numbered file, and then takes that day's checkpoint, in the order that rehearse.md asks for. It is rehearsed five times.
 # Wrong: a mean that was closed just BEFORE the checkpoint call counts as written after it, and the verdict is NOTHING PROVEN, by chance.
-# Right (RH1): EXACT each time, as in 0.7.0. With CONTROL=1 it sleeps 20 ms between the two.
+# Right: EXACT each time. With CONTROL=1 it sleeps 20 ms between the two.
 # Takes about 20 s
 . "$(dirname "$0")/../../lib/lib.sh" run
 cat >../model.c <<'M'
