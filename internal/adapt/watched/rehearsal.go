@@ -14,6 +14,12 @@ func (p Patterns) Names() (Names, error) {
 // InSet reports whether a path is a restart file.
 func (n Names) InSet(path string) bool { return n.m.isRestart(path) }
 
+// InLaterSet reports whether a path is a restart file of a set after the one with a label.
+func (n Names) InLaterSet(path, label string) bool {
+	parsed, _ := n.m.parse(path)
+	return n.InSet(path) && parsed.key > n.m.naming.key(label)
+}
+
 // Labelled reports whether a set's name says when in the job it was written.
 func (n Names) Labelled() bool { return n.m.naming != byRename }
 

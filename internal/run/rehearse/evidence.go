@@ -46,11 +46,11 @@ func (t *take) size(path string) int64 {
 }
 
 // leftOver returns those of the outputs that the killed job wrote after its checkpoint, and the resumed one did not.
-// A crash a little earlier would have lost them. One that bears the checkpoint's own label is of that very step, which no resume repeats.
+// A crash a little earlier would have lost them. A watched program's user cannot have it write a step's results before its set, so those may bear the set's label.
 func (r *rehearsal) leftOver(resumed *take, outputs []string) []string {
 	ofThatStep := labelIn(resumed.label)
 	return slices.DeleteFunc(slices.Clone(outputs), func(path string) bool {
-		return resumed.wroteItself(path) || r.names.InSet(path) || !resumed.atKill[path].After(resumed.taken) || ofThatStep.MatchString(path)
+		return resumed.wroteItself(path) || r.names.InSet(path) || !resumed.atKill[path].After(resumed.taken) || len(r.Watch.Restart) > 0 && ofThatStep.MatchString(path)
 	})
 }
 

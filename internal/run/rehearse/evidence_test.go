@@ -92,6 +92,7 @@ func TestExactNeedsEachFact(t *testing.T) {
 		{"no read of the first set", func(s *story) { s.resumed.readSet, s.resumed.notFirst = false, false }, Unproven, "not seen to read"},
 		{"no read of a set with no step", func(s *story) { s.resumed.readSet, s.Watch.Restart = false, []string{"state"} }, Unproven, "not seen to read"},
 		{"an output of the restored set's own step", func(s *story) { s.notAgain("history.20") }, Exact, ""},
+		{"the same, of a job that calls Kedge", func(s *story) { s.notAgain("history.20"); s.Watch.Restart = nil }, Unproven, "did not write history.20,"},
 		{"an output from before the next set", func(s *story) { s.notAgain("history.25") }, Unproven, "did not write history.25,"},
 		{"an output from after the next set", func(s *story) { s.notAgain("history.33") }, Unproven, "did not write history.33,"},
 		{"a series that the resumed job does not continue", func(s *story) {

@@ -84,6 +84,8 @@ type rehearsal struct {
 	unbroken *take
 	rest     leg      // of the job, after the kill
 	noisy    []string // the outputs that differ even between unbroken runs
+
+	sparesResults bool // a bare resume does without only the files that the job itself would delete
 }
 
 // Run rehearses a job. Unless the restart is exact, it leaves the runs' files and logs for the user.
@@ -257,6 +259,12 @@ func (r *rehearsal) try(ctx context.Context, name string, whole, killed leg, bar
 	r.rest = leg{kept: whole.kept - killed.kept, held: whole.held, end: whole.end, ranks: r.ResumeRanks, bare: bare}
 	if resumed, err = r.take(ctx, name, killed, r.rest); err == nil {
 		c, err = r.compare(r.unbroken, resumed)
+	}
+	f, _ := errors.AsType[*finding](err)
+	if (len(c.differences) > 0 || f != nil && f.verdict == BadRestart) && r.missedOnlyResults(resumed, c) {
+		r.Say(fmt.Sprintf("the job went on without %s, but may need that later, as a result; another resume will have it", some(resumed.withheld)))
+		r.sparesResults = true
+		return r.try(ctx, name+"-with-results", whole, killed, bare)
 	}
 	if err == nil && len(c.differences) > 0 {
 		err = r.blame(ctx, whole, resumed, &c)

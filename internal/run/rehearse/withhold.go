@@ -31,6 +31,9 @@ func (r *rehearsal) withhold(t *take) error {
 		if !labelled.MatchString(path) || !t.atKill[path].After(t.takenBefore) || r.names.InSet(path) || matches(known, path) || kedgesOwn.MatchString(path) {
 			continue
 		}
+		if r.sparesResults && r.mayBeResult(path) {
+			continue
+		}
 		if err := move(filepath.Join(r.work, path), filepath.Join(t.withheldDir(), path)); err != nil {
 			return err
 		}
@@ -39,10 +42,28 @@ func (r *rehearsal) withhold(t *take) error {
 	return nil
 }
 
-// giveBack returns those that the unbroken run has left too, since they may be results. The job may have written one again.
+// mayBeResult reports whether the unbroken run has left a file.
+func (r *rehearsal) mayBeResult(path string) bool { return slices.Contains(r.unbroken.written, path) }
+
+// missedOnlyResults reports whether a resume that went wrong may only have missed a result, as a job does that joins them at its end.
+// Without a part of its set, it would have written no later set, or another.
+func (r *rehearsal) missedOnlyResults(t *take, c comparison) bool {
+	if !slices.ContainsFunc(t.withheld, r.mayBeResult) || slices.ContainsFunc(c.differences, func(d difference) bool { return d.at != "" }) {
+		return false
+	}
+	written, _ := r.written(t.dir) // what it cannot find shows nothing
+	for path, at := range written {
+		if r.names.InLaterSet(path, t.label) && !at.Equal(t.atKill[path]) {
+			return true
+		}
+	}
+	return false
+}
+
+// giveBack returns those that may be results. The job may have written one again.
 func (r *rehearsal) giveBack(t *take) (err error) {
 	for _, path := range t.withheld {
-		if to := filepath.Join(r.work, path); !exists(to) && slices.Contains(r.unbroken.written, path) {
+		if to := filepath.Join(r.work, path); !exists(to) && r.mayBeResult(path) {
 			err = errors.Join(err, move(filepath.Join(t.withheldDir(), path), to))
 		}
 	}
