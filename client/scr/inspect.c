@@ -56,7 +56,7 @@ static enum finding examine_change(const struct dataset *d, const struct file *f
   enum likeness likeness = info.st_size <= f->bytes ? compare_with_held(d, f) : OTHER_BYTES;
   if (info.st_size == f->bytes && likeness == SAME_BYTES) return SAME;
   if (!(was_placed_by(d, w) || is_doubted(d, w)) || !may_be_edit(own, likeness, f->mtime_ns, &info)) return w.state == OUTPUT ? output : FOREIGN;
-  *author = is_doubted(d, w) ? EITHER : author_of(d, &info);
+  *author = edits_have(d, f, &info) ? THE_USER : is_doubted(d, w) ? EITHER : author_of(d, &info);
   return *author == THE_USER || *author == EITHER ? EDIT : FOREIGN;
 }
 
@@ -116,7 +116,8 @@ static bool sweep_dropped(const struct dataset *d) {
 bool dataset_inspect(struct dataset *d, enum condition *condition) {
   d->where = d->held ? IN_KEDGE : IN_PLACE;
   d->disputed = false;
-  if (!dataset_list_paths(d, &d->paths) || !writers_load() || !finish_move(d) || !spread_compare(d)) return false;
+  if (!dataset_list_paths(d, &d->paths) || !writers_load() || !edits_load(d) || !finish_move(d) || !spread_compare(d) || !edits_bring_back(d))
+    return false;
   struct survey s = survey(d);
   /* One dump may seem to lie on both sides of a run's end, if the nodes' clocks differ. */
   if (s.findings & EDIT && s.authors & 1u << AN_ENDED_RUN) d->disputed = true, s = survey(d);
@@ -128,6 +129,7 @@ bool dataset_inspect(struct dataset *d, enum condition *condition) {
         "To go on from the files as they are, set KEDGE_REPLACE=%lld. Otherwise %s",
         s.edit, d->name, (long long)dropin.found_id, d->held ? "move that checkpoint's files away, to get Kedge's copies" : "go back with `kedge rollback ID`");
   if (d->disputed && !dropin_everywhere(runs_vouch())) return false;
+  if (s.findings & EDIT && !edits_note(d)) return false;
   *condition = !(s.findings & ~SAME) ? INTACT : s.findings & EDIT ? EDITED : s.findings == RESULT ? SUPERSEDED : ABSENT;
   if (*s.foreign && d->held) {
     dropin_tell("%s differs from the saved %s, and is damaged or has been written since; the restart reads Kedge's copy", s.foreign, d->name);

@@ -73,6 +73,16 @@ enum condition {
  * and compares the restored dataset with its own paths. */
 bool dataset_inspect(struct dataset *d, enum condition *condition);
 
+/* edits.c: the edits of a held checkpoint that a restart has read. All but edits_have are collective. */
+
+bool edits_load(const struct dataset *d);
+/* Whether the file at an own path is one of those that were last loaded. */
+bool edits_have(const struct dataset *d, const struct file *f, const struct stat *info);
+/* Enters those that are at its own paths now. */
+bool edits_note(const struct dataset *d);
+/* If any have been set aside, puts the checkpoint at its own paths, with them. */
+bool edits_bring_back(struct dataset *d);
+
 /* place.c: all but the last three are collective. */
 
 /* Whether one of the own paths is taken. With whole, so is a routed directory that exists. */
