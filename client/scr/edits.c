@@ -75,11 +75,14 @@ bool edits_note(const struct dataset *d) {
   char own[SCR_MAX_FILENAME];
   struct list mine = {0}, all = {0};
   struct stat info;
-  bool ok = true;
-  FOR_EACH_FILE(f, d)
-    if (ok && examine(d, &f) == EDIT && own_path(f.key, own) && lstat(own, &info) == 0)
-      ok = list_add(&mine, &(struct edit){path_hash(f.key), info.st_size, dropin_mtime_ns(&info)}, sizeof(struct edit));
-  ok = dropin_everywhere(ok) && list_share(&mine, &all, false) && dropin_everywhere(dropin.rank != 0 || write_edits(d, &all));
+  bool ok = true, is_new = false;
+  FOR_EACH_FILE(f, d) {
+    if (examine(d, &f) != EDIT || !own_path(f.key, own) || lstat(own, &info) != 0) continue;
+    is_new |= !edits_have(d, &f, &info);
+    ok = ok && list_add(&mine, &(struct edit){path_hash(f.key), info.st_size, dropin_mtime_ns(&info)}, sizeof(struct edit));
+  }
+  ok = dropin_everywhere(ok);
+  if (ok && on_any_rank(is_new)) ok = list_share(&mine, &all, false) && dropin_everywhere(dropin.rank != 0 || write_edits(d, &all));
   list_clear(&mine);
   list_clear(&all);
   return ok;
