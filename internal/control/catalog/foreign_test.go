@@ -81,3 +81,15 @@ func TestARollbackAnswersForAForeignCheckpointWhoseClockWasFast(t *testing.T) {
 	}
 	require.NoError(t, c.History().Undecided(all))
 }
+
+// Release 0.3.0 gave an epoch a nonce, but kept no list. The next claim lists that epoch by its number alone.
+func TestAClaimDescendsFromAnEpochThatAnOldReleaseDidNotList(t *testing.T) {
+	old := &pb.Ledger{Number: 13, Epoch: 1, Nonce: 7}
+	claim := &pb.Ledger{Number: 13, Epoch: 1, Nonce: 7}
+	ListOldEpochs(claim)
+	claim.Number, claim.Epoch, claim.Nonce = 14, 500, 8
+	ListEpoch(claim)
+	require.True(t, Descends(claim, old))
+	require.False(t, Descends(claim, &pb.Ledger{Number: 20, Epoch: 2, Nonce: 9}), "a later old epoch, which a backup lacks")
+	require.False(t, Descends(claim, &pb.Ledger{Number: 13, Epoch: 1, Nonce: 9, Epochs: []*pb.Epoch{{Number: 1, Nonce: 9}}}), "another, which is listed")
+}
