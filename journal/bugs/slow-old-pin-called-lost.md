@@ -10,4 +10,4 @@ Script: `slow-old-pin-called-lost`. A model found it, in the fix of [hung-old-ma
 
 **Test.** The script, `unpin-of-hung-manifest`, and `TestOnlyAGlanceMissesAnOldManifestThatIsSlow`.
 
-**Cost.** A manifest that really hangs holds a last drain, or a command that reads the store alone, for 110 s or until its `--timeout`. A leader lists a slow one as lost until its second read ends.
+**Cost.** A manifest that really hangs holds a last drain, or a command that reads the store alone, for 110 s or until its `--timeout`. `kedge list` shows a slow one as lost until the leader's second read ends, though [other requests wait for that](slow-manifest-gives-older-version.md).

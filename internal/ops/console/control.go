@@ -111,7 +111,7 @@ func (c *Console) failForMissed(ctx context.Context, last uint64) error {
 
 // doWithProgress is do, and shows how the slow commands are getting on.
 func (c *Console) doWithProgress(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
-	if command.Wait || command.Verb == pb.Command_VERIFY {
+	if command.Wait && command.Verb != pb.Command_LIST || command.Verb == pb.Command_VERIFY {
 		defer c.showProgress(ctx, func(ctx context.Context) progress {
 			s, err := c.Look(ctx, false)
 			switch d := s.GetDrain(); {

@@ -18,15 +18,16 @@ import (
 // List prints the checkpoints that are kept, oldest first. With storeOnly, or if
 // no cluster runs, those are the durable ones.
 func (c *Console) List(ctx context.Context, storeOnly bool) error {
-	answer, err := c.list(ctx, storeOnly)
+	answer, err := c.list(ctx, storeOnly, false)
 	if err != nil {
 		return err
 	}
 	return c.printList(answer.Checkpoints)
 }
 
-func (c *Console) list(ctx context.Context, storeOnly bool) (*pb.Answer, error) {
-	return c.doOrRead(ctx, &pb.Command{Verb: pb.Command_LIST}, storeOnly, func(ctx context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
+// With settled, a new leader first reads the slow manifests, which it would list as lost until then.
+func (c *Console) list(ctx context.Context, storeOnly, settled bool) (*pb.Answer, error) {
+	return c.doOrRead(ctx, &pb.Command{Verb: pb.Command_LIST, Wait: settled}, storeOnly, func(ctx context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
 		all, err := stored.Confirm(ctx, c.client.Store(), all)
 		return infos(all), err
 	})

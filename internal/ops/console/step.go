@@ -12,7 +12,7 @@ import (
 
 // FindStep returns the ID of the job's checkpoint of a step.
 func (c *Console) FindStep(ctx context.Context, step int64, storeOnly bool) (uint64, error) {
-	answer, err := c.list(ctx, storeOnly)
+	answer, err := c.list(ctx, storeOnly, true)
 	if err != nil {
 		return 0, err
 	}
@@ -24,7 +24,7 @@ func (c *Console) FindStep(ctx context.Context, step int64, storeOnly bool) (uin
 
 // FindPin returns the ID of the checkpoint that an unpin of a step gives up.
 func (c *Console) FindPin(ctx context.Context, step int64) (uint64, error) {
-	answer, err := c.list(ctx, false)
+	answer, err := c.list(ctx, false, true)
 	if err != nil {
 		return 0, err
 	}

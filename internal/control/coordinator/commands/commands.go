@@ -204,6 +204,8 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 		return nil
 	case r.poll == nil && (d.runs.AwaitsJudgement(r.command.RunId) || verb == pb.Command_ROLLBACK && d.attempts.SavingPin(r.asked)):
 		return nil
+	case r.poll == nil && d.mayMeanUnread(r.command) && d.inspector.Rereading():
+		return nil
 	}
 	if r.poll == nil && r.command.Verb == pb.Command_ROLLBACK {
 		if source, _ := d.cat.Named(r.command, d.reach()); d.awaitsRecord(r, source) {
@@ -225,6 +227,18 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 		return nil
 	}
 	return r.poll()
+}
+
+// mayMeanUnread reports whether a command's answer could change once an unread manifest is read. An unpin by ID needs none.
+func (d *Desk) mayMeanUnread(command *pb.Command) bool {
+	switch command.Verb {
+	case pb.Command_LIST:
+		return command.Wait
+	case pb.Command_PIN, pb.Command_ROLLBACK:
+		k := d.cat.Find(command.Id)
+		return command.Step != nil || k != nil && catalog.Unread(k)
+	}
+	return false
 }
 
 func needsAllNodes(verb pb.Command_Verb) bool {

@@ -87,12 +87,21 @@ func (in *Inspector) FinishReread(job *storejob.ReadManifest) {
 	}
 }
 
-// StepSearches starts the checks that searches have queued. Each unread manifest gets one search unasked, since the claim only glanced at it.
-func (in *Inspector) StepSearches() {
+// Rereading gives each unread old manifest one search, since the claim only glanced at it. It reports whether any may still prove whole.
+func (in *Inspector) Rereading() bool {
+	var glanced []*pb.Checkpoint
 	for _, k := range in.cat.Checkpoints {
-		if id := k.Record.Id; catalog.Unread(k) && id < in.cat.Stored.Floor && in.searches[id] == nil {
-			in.searches[id] = in.startSearch(k)
+		if catalog.Unread(k) && k.Record.Id < in.cat.Stored.Floor {
+			glanced = append(glanced, k)
 		}
+	}
+	return in.Searching(glanced, time.Time{})
+}
+
+// StepSearches starts the checks that searches have queued.
+func (in *Inspector) StepSearches() {
+	in.Rereading()
+	for _, k := range in.cat.Checkpoints {
 		if s := in.searches[k.Record.Id]; s != nil {
 			s.queue = slices.DeleteFunc(s.queue, func(k check) bool { return in.startCheck(s.Verification, k) })
 		}
