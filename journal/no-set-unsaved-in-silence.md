@@ -32,7 +32,8 @@ That rule was wrong in two ways, which a model found. [Ice that came back slowly
 | Refuse the first dip, and after it only a set whose next has regained all | Chosen. A rising count costs one set, or two. |
 | Refuse any smaller set with fewer values, as 0.7.0 did | That stops a model at its last iceberg. |
 | Refuse a set in which no file has a record | One dead writer among many would pass. |
-| Refuse a file with no record, if a record is larger than its header | Chosen. A header takes over 30 bytes for each variable, which is more than a list's record takes and less than a field's. |
+| Refuse a file with no record, if a record is larger than its header | Chosen at first, since a header takes over 30 bytes for each variable. But attributes make it as long as they like, so [small fields passed for a list](bugs/small-recordless-sets-saved.md). |
+| Refuse a file with no record, if a variable has more in a record than a vector or a name | Chosen. It goes by the variables' shapes alone. |
 | Refuse a variable that ends in the library's own fill value | Python masks cells with that value by default. |
 
 No rule can tell the remaining cases apart, since the files are the same. So each fall [pins the checkpoint before it](bugs/unfilled-sets-push-out-whole.md), by the means that already pinned the start of a launch.

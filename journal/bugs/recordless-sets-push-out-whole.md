@@ -6,6 +6,6 @@ Script: `test/e2e/watch/recordless-sets-push-out-whole.sh`. A model found it on 
 
 **Cause.** A set with fewer values passed if the next had no more, which a lasting fault always satisfies.
 
-**Fix.** A file with no record has no room for its variables if a record is larger than its header. Such a set is refused like one that defines too few, and three end the job with 70. See [the rules for sets](../no-set-unsaved-in-silence.md).
+**Fix.** A file with no record has no room for its variables if one of them [is a field](small-recordless-sets-saved.md). Such a set is refused like one that defines too few, and three end the job with 70. See [the rules for sets](../no-set-unsaved-in-silence.md).
 
 **Cost.** A right program whose fields have no record in some sets needs a command as its check, as in 0.7.0. The refusal says so.

@@ -8,4 +8,4 @@ Script: `test/e2e/watch/unfilled-sets-push-out-whole.sh`. A model found it by re
 
 **Fix.** A set with fewer values than the checkpoint before it pins that checkpoint, and the log says so. Two such pins are kept: the newest, and the one with the most values.
 
-**Cost.** The store of a sea-ice model keeps two more checkpoints. A job whose writer always dies still resumes from a half-filled set, until its user rolls it back. Without `{step}`, the pin at a launch's start takes the place of this one, and is taken back by its own rule.
+**Cost.** The store of a sea-ice model keeps two more checkpoints. A job whose writer always dies still resumes from a half-filled set, until its user rolls it back. Without `{step}`, the pin at a launch's start [is of both kinds](dated-unfilled-sets-lose-whole.md).

@@ -21,8 +21,7 @@ func CountVariables(path string) (variables Variables) {
 		if err != nil {
 			return err
 		}
-		// A list, as of icebergs, may be empty. Its record is a few numbers for each variable, which is less than the header takes to name it.
-		lacksFields := records == 0 && data.recordBytes > data.headerBytes
+		lacksFields := records == 0 && data.hasField
 		_, _, err = readClassic(f, w, func(v variable) {
 			if v.inRecords && lacksFields {
 				return
@@ -36,6 +35,16 @@ func CountVariables(path string) (variables Variables) {
 		return err
 	})
 	return variables
+}
+
+// isField tells a record variable from a column of a list, as of icebergs, which may be empty.
+// An item of a list has a number, a vector in space, or a name.
+func (v variable) isField() bool {
+	const text, nameCells, vectorCells = 2, 256, 3 // text is an nc_type
+	if v.kind == text {
+		return v.inRecords && v.cells > nameCells
+	}
+	return v.inRecords && v.cells > vectorCells
 }
 
 // isUnwritten reports whether a variable ends in the library's fill value. One of the program's own also masks cells, so it must be in all.

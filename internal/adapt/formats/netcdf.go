@@ -82,13 +82,13 @@ func readClassic(f file, w widths, visit func(variable)) (records int64, data cl
 		data.add(v)
 		visit(v)
 	}
-	data.headerBytes = magicBytes + maxHeaderBytes - h.left
 	return records, data, endedIn("its NetCDF header", h.err)
 }
 
 // variable is where a variable's values lie, or for a record variable, those in the first record.
 type variable struct {
 	begin, bytes int64
+	cells        int64
 	inRecords    bool
 	kind         int64  // its nc_type
 	fill         string // its _FillValue, if it has one
@@ -96,7 +96,7 @@ type variable struct {
 
 // classicData sums up the variables of a header.
 type classicData struct {
-	headerBytes     int64
+	hasField        bool
 	fixedEnd        int64
 	recordVariables int64
 	recordsBegin    int64
@@ -104,6 +104,7 @@ type classicData struct {
 }
 
 func (d *classicData) add(v variable) {
+	d.hasField = d.hasField || v.isField()
 	if !v.inRecords {
 		d.fixedEnd = max(d.fixedEnd, sum(v.begin, padded(v.bytes)))
 	} else if d.recordVariables++; d.recordVariables == 1 {
@@ -263,7 +264,7 @@ func (h *classicHeader) variable(dimensions []int64) (v variable) {
 		}
 	}
 	v.fill, v.kind = h.fillValue(), h.number(4)
-	v.bytes = product(cells, h.elementBytes(v.kind))
+	v.cells, v.bytes = cells, product(cells, h.elementBytes(v.kind))
 	h.skip(int64(h.widths.count)) // vsize, which is wrong for a variable of 4 GiB or more
 	v.begin = h.number(h.widths.offset)
 	return v

@@ -220,8 +220,8 @@ func (s *Session) commit(ctx context.Context, c set, own shape) (objection, erro
 	if hold.loud != "" {
 		s.Say(hold.loud + "; it is saved, and the checkpoint before it is pinned")
 	}
-	if hold.kind != "" {
-		_ = thinHolds(ctx, s.Store, hold.kind, s.step) // the next such pin tries again
+	if worths(hold.note) != nil {
+		_ = thinHolds(ctx, s.Store, hold.note, s.step) // the next such pin tries again
 	}
 	if s.resumed == unreadSet {
 		s.resumed = settled
