@@ -6,16 +6,14 @@ Script: `test/e2e/set-up/nested-same-key-never-ends.sh`. A model found it, as a 
 
 **Cause.** The [first fix](nested-set-up-never-ends.md) noticed only a field that was named after the inner call. Without one, the calls are exactly those of a program that runs set-ups in turn under one key.
 
-**Fix.** The outer loop's next call fails, on either of two signs:
-
-- It has the key and the result variable of the call that began the last set-up, though the call that ended that had another variable.
-- It would be the 17th set-up in a row with one key and no checkpoint between. That ends loops which share their variable. The manual has always allowed a run only 16.
+**Fix.** The outer loop's next call fails if it would begin the 17th set-up in a row with one key and no checkpoint between. The manual has always allowed a run only 16.
 
 | Another way | Why not |
 |---|---|
 | Fail the inner call itself, for its other variable | A right program may end its loop with a second call, or through a wrapper whose variable moves. |
+| Fail the outer loop's next call, if the last set-up began with its variable and ended with another | That was the first fix, and it [refused a right program](second-set-up-refused.md). |
 | Compare the callers' addresses | A compiler may copy a loop's condition. |
 | Compare the depths of the stack | Go moves a caller between threads. |
 | Refuse one key twice in a row | Two parts of a model may well both pass `NULL`. |
 
-**Cost.** The inner call still gives `KEDGE_OK`, so the outer body goes on to its end without the inner one's results. With a shared variable it runs 16 times before the error, and there is no error if it leaves the inner loop out from its second time on. A program with over 16 set-ups in a row under one key must give them keys of their own.
+**Cost.** The inner call still gives `KEDGE_OK`, so the outer body goes on to its end without the inner one's results. It runs 16 times before the error, and there is no error if it leaves the inner loop out from its second time on. A program with over 16 set-ups in a row under one key must give them keys of their own.

@@ -21,15 +21,15 @@ static void describe_state(const kedge_t *k, unsigned flags, char state[REASON_B
 
 /* An inner set-up with the outer one's key passes for that one's end, and the outer loop's next call for a new set-up.
  * See journal/bugs/nested-same-key-never-ends.md. */
-static int check_not_begun_anew(kedge_t *k, const char *key, const int *result) {
+static int check_not_begun_anew(kedge_t *k, const char *key) {
   struct turns *t = &k->memos->turns;
   if (*k->fields->stray)
     return kdg_fail(k, KEDGE_EINVAL, "field \"%s\" was named outside any loop; name it in a loop, and begin no set-up inside another", k->fields->stray);
   bool repeats = t->in_a_row && k->memos->key == kdg_hash(0, key) && t->calls == kdg_tally(k).calls;
-  if (repeats && ((t->ended_elsewhere && t->result == result) || t->in_a_row == MOST_SET_UPS))
+  if (repeats && t->in_a_row == MOST_SET_UPS)
     return kdg_fail(k, KEDGE_EINVAL, "the set-up \"%.200s\" began again, as it does if another with that key is inside it; "
                     "give each set-up a key of its own, and begin none inside another", key);
-  *t = (struct turns){.result = result, .calls = kdg_tally(k).calls, .in_a_row = repeats ? t->in_a_row + 1 : 1};
+  *t = (struct turns){.calls = kdg_tally(k).calls, .in_a_row = repeats ? t->in_a_row + 1 : 1};
   return KEDGE_OK;
 }
 
@@ -76,12 +76,11 @@ int kedge_setting_up(kedge_t *k, const char *key, unsigned flags, int *result) {
   int code = kdg_have_fields(k);
   bool ending = !code && kdg_is_setting_up(k);
   if (!key) key = "";
-  if (ending) k->memos->turns.ended_elsewhere = !k->fields->cancelled && result != k->memos->turns.result;
   if (ending) code = k->fields->cancelled || k->memos->key == kdg_hash(0, key) ? kdg_end_set_up(k) : refuse_inner_set_up(k, key);
   if (!code && !ending) code = kdg_check_no_loop(k, "kedge_setting_up");
   if (!code && (flags & ~(unsigned)KEDGE_ANY_STEP)) code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_ANY_STEP or 0", flags);
   if (!code && !ending) code = begin_memos(k);
-  if (!code && !ending) code = check_not_begun_anew(k, key, result);
+  if (!code && !ending) code = check_not_begun_anew(k, key);
   if (!code && !ending) code = begin_set_up(k, key, flags);
   bool looping = !code && !ending;
   if (result) *result = looping ? KEDGE_EINVAL : code; /* for a program that leaves the loop */

@@ -52,10 +52,8 @@ struct memos {
   uint64_t key;      /* the hash of that of the one that is under way */
   struct items list; /* and its fields */
   struct turns {
-    const int *result; /* where the call that began the last set-up wanted it */
-    bool ended_elsewhere; /* the call that ended it wanted it in another variable */
-    uint64_t calls;       /* of checkpoints, before it */
-    uint32_t in_a_row;    /* set-ups with its key, and no checkpoint between */
+    uint64_t calls;    /* of checkpoints, before the last set-up */
+    uint32_t in_a_row; /* set-ups with its key, and no checkpoint between */
   } turns;
   struct draft draft;
   struct recalled recalled;

@@ -40,7 +40,7 @@ expect() {
   grep -q '^rounds' log || no_setup "$(cat log)"
   grep -qE "^rounds $2" log || wrong "$1: $(grep -m1 ^rounds log)"
 }
-expect own '1, .*another'
+expect own '(1|16), .*another'
 expect shared '(1|16), .*another'
 expect in-turn '48, and no error'
 right "the outer set-up fails, and set-ups in turn do not"
