@@ -85,12 +85,21 @@ class _UnsummedError(Exception):
 
 def _is_own(file: str) -> bool:
     prefixes = "|".join(re.escape(prefix.rstrip("/")) for prefix in (sys.prefix, sys.base_prefix))
-    return file.endswith((".py", ".pyc")) and not re.match(rf"({prefixes})/lib(64)?/python\d[^/]*/", file)
+    return not re.match(rf"({prefixes})/lib(64)?/python\d[^/]*/", file)
+
+
+def _is_python(file: str, loader: object) -> bool:
+    return file.endswith((".py", ".pyc")) or issubclass(type(loader), (SourceFileLoader, SourcelessFileLoader))
 
 
 def _namespaces() -> list[dict[str, Any]]:
     """A module that is loaded by its path need not be in sys.modules, and its functions may outlive it."""
     found = {id(function.__globals__): function.__globals__ for function in list(instances_of(FunctionType))}
+    found = {  # runpy leaves no spec, and a name that may be relative to an earlier directory
+        key: members
+        for key, members in found.items()
+        if members.get("__spec__") is not None or os.path.isabs(str(members.get("__file__")))
+    }
     for module in [*list(sys.modules.values()), *list(instances_of(ModuleType))]:  # the second lacks those of gc.freeze
         if issubclass(type(module), ModuleType):
             members = object.__getattribute__(module, "__dict__") or {}  # a plain look would load a lazy one
@@ -105,9 +114,8 @@ def _own_modules() -> set[str]:
         return set()
     files, main = set(), getattr(sys.modules.get("__main__"), "__dict__", None)
     for members in _namespaces():
-        file = members.get("__file__")
-        if isinstance(file, str) and (members is main or _is_own(file)):
-            loader = members.get("__loader__")
+        file, loader = members.get("__file__"), members.get("__loader__")
+        if isinstance(file, str) and (members is main or (_is_python(file, loader) and _is_own(file))):
             files.add(loader.archive if isinstance(loader, zipimport.zipimporter) else file)
     return files
 
