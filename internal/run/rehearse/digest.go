@@ -27,8 +27,14 @@ import (
 // slabBytes is about how much of a global array is read at once.
 const slabBytes = 64 << 20
 
+// scrRecord is the region that every checkpoint of the SCR drop-in has.
+const scrRecord = "scr1"
+
+// errOnlyStepZero ends a take that has nothing to resume from.
+var errOnlyStepZero = found(Unproven, "the job had saved nothing past step 0 when it was killed. Give it more checkpoints")
+
 // records are the regions in which the watchers and the SCR drop-in describe files, with their times.
-var records = []string{watched.RecordRegion, "scr1"}
+var records = []string{watched.RecordRegion, scrRecord}
 
 // velocToken matches a VeloC marker's name, whose token differs in every run.
 var velocToken = regexp.MustCompile(`^([^:]+:veloc1@\d+/\d+)/[0-9a-f]+/\d+$`)
@@ -38,6 +44,7 @@ type checkpoint struct {
 	at      string // names the same moment of the job in every run; empty if nothing does
 	label   string // of a watched set
 	step    int64
+	bySCR   bool
 	items   []item
 	taken   time.Time
 	lengths map[string]int64 // of the appended outputs
@@ -84,7 +91,7 @@ func (r *rehearsal) noteResume(ctx context.Context, location string, t *take, ke
 	if err != nil {
 		return err
 	} else if len(all) == 0 || all[len(all)-1].Step == 0 {
-		return found(Unproven, "the job had saved nothing past step 0 when it was killed. Give it more checkpoints")
+		return errOnlyStepZero
 	}
 	last := all[len(all)-1]
 	k, err := reader.Open(ctx, location, last.Id)
@@ -166,6 +173,13 @@ func (r *rehearsal) read(ctx context.Context, location string, t *take) error {
 // describe returns all of a checkpoint but its items. A watched set is as old as its files, and is saved later.
 func (r *rehearsal) describe(ctx context.Context, k *reader.Checkpoint, t *take, last bool) (checkpoint, error) {
 	c := checkpoint{step: k.Step, taken: k.Taken, lengths: map[string]int64{}}
+	regions, err := k.Regions(ctx, 0)
+	if err != nil {
+		return c, err
+	}
+	for _, region := range regions {
+		c.bySCR = c.bySCR || region.Name == scrRecord
+	}
 	var written int64
 	for rank := 0; rank < k.Ranks && len(r.Watch.Restart) > 0; rank++ {
 		var record watcherRecord

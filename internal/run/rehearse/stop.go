@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 )
 
@@ -23,6 +24,9 @@ func (r *rehearsal) tryStop(ctx context.Context, whole leg) error {
 	t, err := r.stopAt(ctx, "stopped", whole, 2)
 	if errors.Is(err, errGoesOn) {
 		r.Say(err.Error())
+		return nil
+	} else if errors.Is(err, errOnlyStepZero) {
+		r.Say("the job saves nothing when it is advised to stop, and had only step 0 then, so no resume from a stop was tried")
 		return nil
 	} else if err != nil || !r.unbroken.saved(t.from) {
 		return err
@@ -50,7 +54,7 @@ func (r *rehearsal) stopAt(ctx context.Context, name string, whole leg, advice i
 	if err != nil {
 		return nil, err
 	}
-	switch c = r.apartFromStop(c, t); {
+	switch c = r.apartFromStop(c, t, advice); {
 	case len(c.differences) > 0:
 		return nil, found(BadRestart, "after a stop at step %d, %s. It agreed when it resumed from its regular checkpoints, so they lack something that matters only between two, "+
 			"such as a running sum. Leave out what a stop itself changes, such as a count of checkpoints, with --ignore", t.from, c)
@@ -62,14 +66,34 @@ func (r *rehearsal) stopAt(ctx context.Context, name string, whole leg, advice i
 	return t, nil
 }
 
-// apartFromStop takes out of a comparison what the stop itself has changed. It may leave files of its own, and move the last checkpoint.
-func (r *rehearsal) apartFromStop(c comparison, t *take) comparison {
-	// It shifts all later checkpoints, and all that tells of them, if the job counts from its last one, or if steps only count them, as SCR's do.
+// mayCount reports whether the job's steps may only count its checkpoints, as SCR's do. Steps in a row are the job's own if each call for advice
+// had one, as in a loop that takes the advice to checkpoint, and both runs came to their end at the same one.
+func (r *rehearsal) mayCount(t *take, advice int) bool {
 	all := r.unbroken.checkpoints
-	shifted := all[1].step == all[0].step+1 || len(t.checkpoints) == 0 || !r.unbroken.saved(t.checkpoints[0].step)
+	endsAlike := !t.stopped && !r.unbroken.stopped && t.end() == r.unbroken.end()
+	return all[1].step == all[0].step+1 && (all[0].bySCR || t.from != all[0].step+int64(advice) || !endsAlike)
+}
+
+var number = regexp.MustCompile(`\d+`)
+
+// renumbered returns the names, with 0 for each number, of the files that a take wrote and the unbroken run did not.
+func (r *rehearsal) renumbered(t *take) map[string]bool {
+	names := map[string]bool{}
+	for _, path := range t.written {
+		if _, both := r.unbroken.changed[path]; !both {
+			names[number.ReplaceAllString(path, "0")] = true
+		}
+	}
+	return names
+}
+
+// apartFromStop takes out of a comparison what the stop itself has changed. It may leave files of its own, and move the last checkpoint.
+func (r *rehearsal) apartFromStop(c comparison, t *take, advice int) comparison {
+	// It shifts all later checkpoints, and all that tells of them, if the job counts from its last one, or if steps only count them.
+	shifted := r.mayCount(t, advice) || len(t.checkpoints) == 0 || !r.unbroken.saved(t.checkpoints[0].step)
 	// Runs that are cut short at other steps are alike only in the files to which they append.
 	uneven := (t.stopped || r.unbroken.stopped) && t.end() != r.unbroken.end()
-	named := r.namedOutputs(r.unbroken)
+	named, renumbered := r.namedOutputs(r.unbroken), r.renumbered(t)
 	changed := func(path string) bool {
 		return shifted && !matches(named, path) || uneven && !slices.Contains(r.unbroken.protected, path)
 	}
@@ -77,7 +101,10 @@ func (r *rehearsal) apartFromStop(c comparison, t *take) comparison {
 		if d.path == "" {
 			return shifted || d.at == ""
 		}
-		return d.how == isExtra || changed(d.path)
+		// A file that comes with each checkpoint has another number after a shift.
+		_, written := t.changed[d.path]
+		moved := shifted && !written && renumbered[number.ReplaceAllString(d.path, "0")]
+		return d.how == isExtra || moved || changed(d.path)
 	})
 	if c.outputs = slices.DeleteFunc(c.outputs, changed); shifted {
 		c.checkpoints = nil
