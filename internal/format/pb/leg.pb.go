@@ -180,6 +180,7 @@ type OpenLeg struct {
 	EndedStep     int64                  `protobuf:"varint,5,opt,name=ended_step,json=endedStep,proto3" json:"ended_step,omitempty"`
 	Tries         []string               `protobuf:"bytes,6,rep,name=tries,proto3" json:"tries,omitempty"`          // how the IDs of their runs begin, for the last few
 	Inherited     bool                   `protobuf:"varint,7,opt,name=inherited,proto3" json:"inherited,omitempty"` // release 0.7.0 finished the leg before, and may have made tries that are not listed
+	First         bool                   `protobuf:"varint,8,opt,name=first,proto3" json:"first,omitempty"`         // it was launched with no finished leg before it, so the count begins here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +264,13 @@ func (x *OpenLeg) GetInherited() bool {
 	return false
 }
 
+func (x *OpenLeg) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
 var File_leg_proto protoreflect.FileDescriptor
 
 const file_leg_proto_rawDesc = "" +
@@ -279,7 +287,7 @@ const file_leg_proto_rawDesc = "" +
 	"\x04Mark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12+\n" +
-	"\bversions\x18\x03 \x01(\v2\x0f.kedge.VersionsR\bversions\"\xc2\x01\n" +
+	"\bversions\x18\x03 \x01(\v2\x0f.kedge.VersionsR\bversions\"\xd8\x01\n" +
 	"\aOpenLeg\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12!\n" +
@@ -288,7 +296,8 @@ const file_leg_proto_rawDesc = "" +
 	"\n" +
 	"ended_step\x18\x05 \x01(\x03R\tendedStep\x12\x14\n" +
 	"\x05tries\x18\x06 \x03(\tR\x05tries\x12\x1c\n" +
-	"\tinherited\x18\a \x01(\bR\tinheritedB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\tinherited\x18\a \x01(\bR\tinherited\x12\x14\n" +
+	"\x05first\x18\b \x01(\bR\x05firstB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_leg_proto_rawDescOnce sync.Once

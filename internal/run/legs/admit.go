@@ -27,11 +27,10 @@ func Admit(ctx context.Context, st store.Store, r Request) (p Place, err error) 
 	if err != nil {
 		return p, err
 	}
-	last, err := h.older(ctx)
+	last, after, err := h.newest(ctx)
 	if err != nil {
 		return p, err
 	}
-	after := max(last.GetId(), h.Log.ResetAt)
 	open, err := ledger.FindOpenLeg(ctx, st, after)
 	if err == nil && open.GetStart() != "" {
 		last, err = h.endingAt(ctx, open.Start, last)

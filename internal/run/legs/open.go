@@ -28,6 +28,7 @@ func (p *Place) Launch(s Span, try string, newest *pb.Mark) {
 	if !p.isOpen(s) || IsBehind(newest, p.open.Began) {
 		p.open = &pb.OpenLeg{Start: s.Start, End: s.End, Began: newest}
 	}
+	p.open.First = p.open.First || p.Last == nil
 	if !slices.Contains(p.open.Tries, try) {
 		p.open.Tries = append(p.open.Tries[max(0, len(p.open.Tries)+1-keptTries):], try)
 	}

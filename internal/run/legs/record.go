@@ -49,6 +49,24 @@ func readHistory(ctx context.Context, st store.Store) (*history, error) {
 	return h, nil
 }
 
+// newest returns the first record that older would, and the ID under which the next leg's launch is kept.
+// A first leg may have set the steps back, and so taken back the record that it came after. Its launch stays there, and no earlier record counts.
+func (h *history) newest(ctx context.Context) (last *pb.Leg, after uint64, err error) {
+	ids := h.ids
+	if last, err = h.older(ctx); err != nil {
+		return nil, 0, err
+	}
+	after = max(last.GetId(), h.Log.ResetAt)
+	for _, id := range slices.Backward(ids) {
+		if id <= after {
+			break
+		} else if open, err := ledger.FindOpenLeg(ctx, h.Store, id); err != nil || open.GetFirst() {
+			return nil, id, err
+		}
+	}
+	return last, after, nil
+}
+
 // older returns the newest record that the job descends from and that it has not returned yet, or nil.
 func (h *history) older(ctx context.Context) (none *pb.Leg, _ error) {
 	for i, id := range slices.Backward(h.ids) {
