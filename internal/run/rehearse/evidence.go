@@ -50,8 +50,30 @@ func (t *take) size(path string) int64 {
 func (r *rehearsal) leftOver(resumed *take, outputs []string) []string {
 	ofThatStep := labelIn(resumed.label)
 	return slices.DeleteFunc(slices.Clone(outputs), func(path string) bool {
-		return resumed.wroteItself(path) || r.names.InSet(path) || !resumed.atKill[path].After(resumed.taken) || len(r.Watch.Restart) > 0 && ofThatStep.MatchString(path)
+		return resumed.wroteItself(path) || r.names.InSet(path) || !resumed.atKill[path].After(resumed.taken) || len(r.Watch.Restart) > 0 && ofThatStep.MatchString(path) ||
+			r.precedesSave(resumed, path)
 	})
+}
+
+// precedesSave reports whether an output is always there by the time that the restored set is saved, so that no crash can lose it.
+// With labels and no --done, that is after the next set. The resumed job must still show that it keeps up such outputs.
+func (r *rehearsal) precedesSave(resumed *take, path string) bool {
+	next, hasNext := r.unbroken.takenAfter(resumed.from)
+	if len(r.Watch.Restart) == 0 || r.Watch.Done != "" || !r.names.Labelled() || !hasNext || !r.unbroken.changed[path].Before(next) {
+		return false
+	}
+	patterns := slices.DeleteFunc(r.namedOutputs(r.unbroken), func(pattern string) bool { return !matches([]string{pattern}, path) })
+	return slices.ContainsFunc(resumed.written, func(other string) bool { return matches(patterns, other) && resumed.added(other) })
+}
+
+// takenAfter returns when the take's first checkpoint after a step was.
+func (t *take) takenAfter(step int64) (when time.Time, ok bool) {
+	for _, c := range t.checkpoints {
+		if c.step > step {
+			return c.taken, true
+		}
+	}
+	return time.Time{}, false
 }
 
 // wentOnAs is for sets with no label, whose steps count the program's renames. A backup reads a set too, so a read

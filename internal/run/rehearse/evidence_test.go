@@ -60,6 +60,11 @@ func (s *story) remove(t *take, paths ...string) {
 	}
 }
 
+// nextSet has the unbroken run save the third set too.
+func (s *story) nextSet() {
+	s.unbroken.checkpoints = slices.Insert(s.unbroken.checkpoints, 0, checkpoint{at: "step 30", step: 30, taken: second(30)})
+}
+
 func (s *story) stop() { s.unbroken.stopped, s.resumed.stopped = true, true }
 
 func (s *story) verdict() (Verdict, string) {
@@ -100,6 +105,19 @@ func TestExactNeedsEachFact(t *testing.T) {
 			s.remove(s.resumed, "history.33", "history.38")
 			s.notAgain("history.25")
 		}, Unproven, "did not write history.25,"},
+		{"an output that the save waits for", func(s *story) { s.nextSet(); s.notAgain("history.25") }, Exact, ""},
+		{"the same, with --done", func(s *story) { s.nextSet(); s.notAgain("history.25"); s.Watch.Done = "done.{step}" }, Unproven, "did not write history.25,"},
+		{"the same, with a fixed name", func(s *story) {
+			s.nextSet()
+			s.notAgain("history.25")
+			s.resumed.checkpoints[0].step, s.unbroken.checkpoints[1].step, s.Watch.Restart = 40, 40, []string{"state"}
+		}, Unproven, "did not write history.25,"},
+		{"the same, and no other of its pattern", func(s *story) {
+			s.nextSet()
+			s.notAgain("history.25")
+			s.Compare = []string{"history.25", "log"}
+		}, Unproven, "did not write history.25,"},
+		{"an output that comes later", func(s *story) { s.nextSet(); s.notAgain("history.33") }, Unproven, "did not write history.33,"},
 		{"a resumed job that ends before the other is stopped", func(s *story) {
 			s.unbroken.stopped, s.unbroken.checkpoints = true, append(s.unbroken.checkpoints, checkpoint{at: "step 50"})
 		}, BadRestart, "is at step 40, not step 50"},

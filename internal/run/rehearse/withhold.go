@@ -21,17 +21,20 @@ func labelIn(label string) *regexp.Regexp {
 func (t *take) withheldDir() string { return t.dir + ".withheld" }
 
 // withhold takes away the files that were written with the set that the job resumes from, and that Kedge does not know.
+// It knows those that are watched, and those that are named as results.
 func (r *rehearsal) withhold(t *take) error {
 	if len(r.Watch.Restart) == 0 || !r.names.Labelled() {
 		return nil
 	}
-	known, labelled := globs(r.Watch.Files()), labelIn(t.label)
+	known, labelled := slices.Concat(globs(r.Watch.Files()), r.Compare), labelIn(t.label)
+	next, hasNext := r.unbroken.takenAfter(t.from)
 	for _, path := range slices.Sorted(maps.Keys(t.atKill)) {
 		// An older file bears the label by chance, as a rank's part of the mesh may.
 		if !labelled.MatchString(path) || !t.atKill[path].After(t.takenBefore) || r.names.InSet(path) || matches(known, path) || kedgesOwn.MatchString(path) {
 			continue
 		}
-		if r.sparesResults && r.mayBeResult(path) {
+		// So does one that the job still writes after its next set, such as z500.dat.
+		if hasNext && r.unbroken.changed[path].After(next) || r.sparesResults && r.mayBeResult(path) {
 			continue
 		}
 		if err := move(filepath.Join(r.work, path), filepath.Join(t.withheldDir(), path)); err != nil {
@@ -82,5 +85,5 @@ func (t *take) withheldAdvice() string {
 	if len(t.withheld) == 0 {
 		return ""
 	}
-	return fmt.Sprintf(". It had to do without %s, which no checkpoint holds; give --watch every file that a restart reads", some(t.withheld))
+	return fmt.Sprintf(". It had to do without %s, which no checkpoint holds; give --watch every file that a restart reads, and name results with --compare", some(t.withheld))
 }
