@@ -29,6 +29,7 @@ func newStory(t *testing.T) *story {
 		*each = &take{dir: t.TempDir(), changed: map[string]time.Time{}, checkpoints: []checkpoint{
 			{at: "step 40", taken: second(40), items: []item{{what: "x"}}, lengths: map[string]int64{"log": 4}}}}
 	}
+	s.rehearsal.unbroken = s.unbroken
 	s.resumed.resume = resume{from: 20, label: "20", taken: second(20), notFirst: true, readSet: true, atKill: map[string]time.Time{}}
 	for path, at := range map[string]int64{"history.15": 15, "history.20": 21, "history.25": 25, "restart.30": 30, "history.33": 33, "history.38": 38, "log": 34} {
 		s.write(s.unbroken, path, "1234", at)
