@@ -29,6 +29,7 @@ func newStory(t *testing.T) *story {
 		*each = &take{dir: t.TempDir(), changed: map[string]time.Time{}, checkpoints: []checkpoint{
 			{at: "step 40", taken: second(40), items: []item{{what: "x"}}, lengths: map[string]int64{"log": 4}}}}
 	}
+	s.rehearsal.unbroken = s.unbroken
 	s.resumed.resume = resume{from: 20, label: "20", taken: second(20), notFirst: true, readSet: true, atKill: map[string]time.Time{}}
 	for path, at := range map[string]int64{"history.15": 15, "history.20": 21, "history.25": 25, "restart.30": 30, "history.33": 33, "history.38": 38, "log": 34} {
 		s.write(s.unbroken, path, "1234", at)
@@ -58,6 +59,11 @@ func (s *story) remove(t *take, paths ...string) {
 		require.NoError(s.t, os.Remove(filepath.Join(t.dir, path)))
 		delete(t.changed, path)
 	}
+}
+
+// nextSet has the unbroken run save the third set too.
+func (s *story) nextSet() {
+	s.unbroken.checkpoints = slices.Insert(s.unbroken.checkpoints, 0, checkpoint{at: "step 30", step: 30, taken: second(30)})
 }
 
 func (s *story) stop() { s.unbroken.stopped, s.resumed.stopped = true, true }
@@ -100,6 +106,19 @@ func TestExactNeedsEachFact(t *testing.T) {
 			s.remove(s.resumed, "history.33", "history.38")
 			s.notAgain("history.25")
 		}, Unproven, "did not write history.25,"},
+		{"an output that the save waits for", func(s *story) { s.nextSet(); s.notAgain("history.25") }, Exact, ""},
+		{"the same, with --done", func(s *story) { s.nextSet(); s.notAgain("history.25"); s.Watch.Done = "done.{step}" }, Unproven, "did not write history.25,"},
+		{"the same, with a fixed name", func(s *story) {
+			s.nextSet()
+			s.notAgain("history.25")
+			s.resumed.checkpoints[0].step, s.unbroken.checkpoints[1].step, s.Watch.Restart = 40, 40, []string{"state"}
+		}, Unproven, "did not write history.25,"},
+		{"the same, and no other of its pattern", func(s *story) {
+			s.nextSet()
+			s.notAgain("history.25")
+			s.Compare = []string{"history.25", "log"}
+		}, Unproven, "did not write history.25,"},
+		{"an output that comes later", func(s *story) { s.nextSet(); s.notAgain("history.33") }, Unproven, "did not write history.33,"},
 		{"a resumed job that ends before the other is stopped", func(s *story) {
 			s.unbroken.stopped, s.unbroken.checkpoints = true, append(s.unbroken.checkpoints, checkpoint{at: "step 50"})
 		}, BadRestart, "is at step 40, not step 50"},
