@@ -9,7 +9,7 @@ run_flags+=(--hosts 'a[1-2]' --agent '--heartbeat 4s')
 touch go; begin z --leg 1 -- ./model 1; ends z 0; rm go
 begin a --leg 2 --agent "--drain-rate=$(control && echo 1GB/s || echo 30kB/s)" -- ./model 3
 says a 'saved step 2'
-leg=$(echo "$S"/legs/*) id=$(id_of 2)
+leg=$(echo "$S"/legs/[0-9]*) id=$(id_of 2)
 if control; then
   op pin "$id"; pinned=$?
   touch go
