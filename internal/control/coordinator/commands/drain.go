@@ -46,7 +46,7 @@ func (d *Desk) drain(r *request) poll {
 		stranded, coming := d.strandedPins(pins, asked)
 		var err error
 		switch fate := d.fateOf(newest, asked); {
-		case coming || fate == storeAwaits || d.mendsMonths(asked) || d.attempts.MissesUntold() || slices.ContainsFunc(owed, func(id uint64) bool { return d.onItsWay(id, asked) }):
+		case coming || fate == storeAwaits || d.mendsMonths(asked) || d.findsAgain() || d.attempts.MissesUntold() || slices.ContainsFunc(owed, func(id uint64) bool { return d.onItsWay(id, asked) }):
 			return nil
 		case len(stranded) > 0:
 			err = errcode.New(errcode.Lost, "pinned checkpoints %v are not in the store, and no whole copy of them is in reach; "+
@@ -149,6 +149,11 @@ func (d *Desk) mendsMonths(asked time.Time) (busy bool) {
 		}
 	}
 	return busy
+}
+
+// findsAgain reports whether the store log may still call a checkpoint lost that was only slow to read.
+func (d *Desk) findsAgain() bool {
+	return d.inspector.Rereading() || slices.ContainsFunc(d.cat.Checkpoints, d.cat.AwaitsMendingEntry)
 }
 
 // strandedPins returns those of pins that cannot reach the store, and whether any other has yet to.

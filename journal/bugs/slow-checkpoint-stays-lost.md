@@ -1,0 +1,11 @@
+# A checkpoint whose manifest was once slow stayed lost
+
+Script: `test/privileged/store/slow-checkpoint-stays-lost.sh`. A model found it, in the fix of [slow-old-pin-called-lost](slow-old-pin-called-lost.md). No release had it.
+
+**How it showed.** The manifest of an old checkpoint, which was neither a pin nor named by the rule, took 8 s to open during one short leg. Afterwards `kedge list` called it lost, and `kedge rollback` refused it, until `kedge verify` ran.
+
+**Cause.** The claim's glance went into the store log as a loss. The last drain waited for the second read only of pins and of what the rule names, so the agents ended before it.
+
+**Fix.** A drain that is waited for lasts until every second read has ended, and the log has what those found.
+
+**Left.** If the agents are killed during that read, the log keeps its word until `kedge verify`. The better rule is that a glance which times out is never logged as a loss. That needs a third state for a checkpoint, and was not tried.
