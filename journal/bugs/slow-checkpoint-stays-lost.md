@@ -9,3 +9,5 @@ Script: `test/privileged/store/slow-checkpoint-stays-lost.sh`. A model found it,
 **Fix.** A drain that is waited for lasts until every second read has ended, and the log has what those found.
 
 **Left.** If the agents are killed during that read, the log keeps its word until `kedge verify`. The better rule is that a glance which times out is never logged as a loss. That needs a third state for a checkpoint, and was not tried.
+
+**What failed.** The first fix waited for the log only once the checkpoint's files had been looked at too. The script then failed in 1 run of 6. With the wait from the moment that it is found, it passed 14 of 14.

@@ -8,4 +8,4 @@ Script: `test/privileged/store/slow-manifest-gives-older-version.sh`. A model fo
 
 **Fix.** A request whose answer could change waits for that second read: a program's list of its versions, a command that names a step, and a pin or rollback of the unread checkpoint. A plain restore, `kedge list` and an unpin by ID do not wait.
 
-**Cost.** A manifest that really hangs holds those requests for about two minutes after each new leader, and so also the start of a VeloC or SCR program.
+**Cost.** A manifest that really hangs holds those requests for about two minutes after each new leader. With both copies of one replaced by named pipes, a VeloC job resumed at once, and its last drain took 110 s.

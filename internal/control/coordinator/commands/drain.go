@@ -153,7 +153,7 @@ func (d *Desk) mendsMonths(asked time.Time) (busy bool) {
 
 // findsAgain reports whether the store log may still call a checkpoint lost that was only slow to read.
 func (d *Desk) findsAgain() bool {
-	return d.inspector.Rereading() || slices.ContainsFunc(d.cat.Checkpoints, d.cat.AwaitsMendingEntry)
+	return d.inspector.Rereading() || slices.ContainsFunc(d.cat.Checkpoints, d.cat.AwaitsFindingEntry)
 }
 
 // strandedPins returns those of pins that cannot reach the store, and whether any other has yet to.
