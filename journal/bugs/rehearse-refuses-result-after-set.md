@@ -8,6 +8,6 @@ Script: `test/e2e/rehearse/rehearse-refuses-result-after-set.sh`. A model found 
 
 **Fix.** With labels and no `--done`, a file is excused if the unbroken run finished it before its next set. The resumed job must write another of the same pattern, or a series that it drops would pass.
 
-**Test.** The script, which failed before the fix, and five cases of `TestExactNeedsEachFact`.
+**Test.** The script, which failed before the fix, and three cases of `TestExactNeedsEachFact`.
 
 **Cost.** Such a model passes even if it skips its first result after a resume. The killed run has always left that file.

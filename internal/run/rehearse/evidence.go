@@ -46,20 +46,22 @@ func (t *take) size(path string) int64 {
 }
 
 // leftOver returns those of the outputs that the killed job wrote after its checkpoint, and the resumed one did not.
-// A crash a little earlier would have lost them. A watched program's user cannot have it write a step's results before its set, so those may bear the set's label.
+// A crash a little earlier would have lost them.
 func (r *rehearsal) leftOver(resumed *take, outputs []string) []string {
-	ofThatStep := labelIn(resumed.label)
 	return slices.DeleteFunc(slices.Clone(outputs), func(path string) bool {
-		return resumed.wroteItself(path) || r.names.InSet(path) || !resumed.atKill[path].After(resumed.taken) || len(r.Watch.Restart) > 0 && ofThatStep.MatchString(path) ||
-			r.precedesSave(resumed, path)
+		return resumed.wroteItself(path) || r.names.InSet(path) || !resumed.atKill[path].After(resumed.taken) || r.goesWithSet(resumed, path)
 	})
 }
 
-// precedesSave reports whether an output is always there by the time that the restored set is saved, so that no crash can lose it.
-// With labels and no --done, that is after the next set. The resumed job must still show that it keeps up such outputs.
-func (r *rehearsal) precedesSave(resumed *take, path string) bool {
+// goesWithSet reports whether an output counts as written with the restored set. A watched program's user cannot have it write a step's results first.
+// The output must precede the next set, and the resumed job must write others like it. It must also bear the set's label,
+// unless no crash can lose it: with labels and no --done, a set is saved only after the next.
+func (r *rehearsal) goesWithSet(resumed *take, path string) bool {
 	next, hasNext := r.unbroken.takenAfter(resumed.from)
-	if len(r.Watch.Restart) == 0 || r.Watch.Done != "" || !r.names.Labelled() || !hasNext || !r.unbroken.changed[path].Before(next) {
+	if len(r.Watch.Restart) == 0 || !hasNext || !r.unbroken.changed[path].Before(next) {
+		return false
+	}
+	if savedLate := r.Watch.Done == "" && r.names.Labelled(); !savedLate && !labelIn(resumed.label).MatchString(path) {
 		return false
 	}
 	patterns := slices.DeleteFunc(r.namedOutputs(r.unbroken), func(pattern string) bool { return !matches([]string{pattern}, path) })

@@ -97,17 +97,22 @@ func TestExactNeedsEachFact(t *testing.T) {
 		{"no read, but an earlier step would show", func(s *story) { s.resumed.readSet = false }, Exact, ""},
 		{"no read of the first set", func(s *story) { s.resumed.readSet, s.resumed.notFirst = false, false }, Unproven, "not seen to read"},
 		{"no read of a set with no step", func(s *story) { s.resumed.readSet, s.Watch.Restart = false, []string{"state"} }, Unproven, "not seen to read"},
-		{"an output of the restored set's own step", func(s *story) { s.notAgain("history.20") }, Exact, ""},
-		{"the same, of a job that calls Kedge", func(s *story) { s.notAgain("history.20"); s.Watch.Restart = nil }, Unproven, "did not write history.20,"},
-		{"an output from before the next set", func(s *story) { s.notAgain("history.25") }, Unproven, "did not write history.25,"},
-		{"an output from after the next set", func(s *story) { s.notAgain("history.33") }, Unproven, "did not write history.33,"},
+		{"an output of the restored set's own step", func(s *story) { s.nextSet(); s.notAgain("history.20"); s.Watch.Done = "done.{step}" }, Exact, ""},
+		{"the same, but after the next set", func(s *story) {
+			s.nextSet()
+			s.write(s.unbroken, "history.20", "1234", 31)
+			s.notAgain("history.20")
+		}, Unproven, "did not write history.20,"},
+		{"the same, of a job that calls Kedge", func(s *story) { s.nextSet(); s.notAgain("history.20"); s.Watch.Restart = nil }, Unproven, "did not write history.20,"},
+		{"an output from before the next set", func(s *story) { s.nextSet(); s.notAgain("history.25"); s.Watch.Done = "done.{step}" }, Unproven, "did not write history.25,"},
+		{"an output from after the next set", func(s *story) { s.nextSet(); s.notAgain("history.33") }, Unproven, "did not write history.33,"},
 		{"a series that the resumed job does not continue", func(s *story) {
-			s.remove(s.unbroken, "history.33", "history.38")
-			s.remove(s.resumed, "history.33", "history.38")
-			s.notAgain("history.25")
-		}, Unproven, "did not write history.25,"},
+			s.nextSet()
+			s.remove(s.unbroken, "history.25", "history.33", "history.38")
+			s.remove(s.resumed, "history.25", "history.33", "history.38")
+			s.notAgain("history.20")
+		}, Unproven, "did not write history.20,"},
 		{"an output that the save waits for", func(s *story) { s.nextSet(); s.notAgain("history.25") }, Exact, ""},
-		{"the same, with --done", func(s *story) { s.nextSet(); s.notAgain("history.25"); s.Watch.Done = "done.{step}" }, Unproven, "did not write history.25,"},
 		{"the same, with a fixed name", func(s *story) {
 			s.nextSet()
 			s.notAgain("history.25")
@@ -118,7 +123,6 @@ func TestExactNeedsEachFact(t *testing.T) {
 			s.notAgain("history.25")
 			s.Compare = []string{"history.25", "log"}
 		}, Unproven, "did not write history.25,"},
-		{"an output that comes later", func(s *story) { s.nextSet(); s.notAgain("history.33") }, Unproven, "did not write history.33,"},
 		{"a resumed job that ends before the other is stopped", func(s *story) {
 			s.unbroken.stopped, s.unbroken.checkpoints = true, append(s.unbroken.checkpoints, checkpoint{at: "step 50"})
 		}, BadRestart, "is at step 40, not step 50"},
