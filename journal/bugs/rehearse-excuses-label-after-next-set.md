@@ -10,4 +10,4 @@ Script: `test/e2e/rehearse/rehearse-excuses-label-after-next-set.sh`. A model fo
 
 **Test.** The script, which failed before the fix, and two cases of `TestExactNeedsEachFact`.
 
-**Cost.** A watched job gets 22 if such a file is the only one that its `--compare` pattern matches.
+**Cost.** A watched job gets 22 if such a file has no later one whose name differs only in numbers, as in 0.7.0.

@@ -6,7 +6,7 @@ Script: `test/e2e/rehearse/rehearse-refuses-result-after-set.sh`. A model found 
 
 **Cause.** The resumed job had to write every named file that is younger than its set. But such a set is saved only once two later ones are begun.
 
-**Fix.** With labels and no `--done`, a file is excused if the unbroken run finished it before its next set. The resumed job must write another of the same pattern, or a series that it drops would pass.
+**Fix.** With labels and no `--done`, a file is excused if the unbroken run finished it before its next set. The resumed job must write another of the same series, or one that it drops would pass.
 
 **Test.** The script, which failed before the fix, and three cases of `TestExactNeedsEachFact`.
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -54,7 +55,7 @@ func (r *rehearsal) leftOver(resumed *take, outputs []string) []string {
 }
 
 // goesWithSet reports whether an output counts as written with the restored set. A watched program's user cannot have it write a step's results first.
-// The output must precede the next set, and the resumed job must write others like it. It must also bear the set's label,
+// The output must precede the next set, and the resumed job must write others of its series. It must also bear the set's label,
 // unless no crash can lose it: with labels and no --done, a set is saved only after the next.
 func (r *rehearsal) goesWithSet(resumed *take, path string) bool {
 	next, hasNext := r.unbroken.takenAfter(resumed.from)
@@ -64,9 +65,14 @@ func (r *rehearsal) goesWithSet(resumed *take, path string) bool {
 	if savedLate := r.Watch.Done == "" && r.names.Labelled(); !savedLate && !labelIn(resumed.label).MatchString(path) {
 		return false
 	}
-	patterns := slices.DeleteFunc(r.namedOutputs(r.unbroken), func(pattern string) bool { return !matches([]string{pattern}, path) })
-	return slices.ContainsFunc(resumed.written, func(other string) bool { return matches(patterns, other) && resumed.added(other) })
+	series := seriesOf(path)
+	return slices.ContainsFunc(resumed.written, func(other string) bool { return seriesOf(other) == series && resumed.added(other) })
 }
+
+var digitRun = regexp.MustCompile(`\d+`)
+
+// seriesOf is the same for paths that differ only in their numbers.
+func seriesOf(path string) string { return digitRun.ReplaceAllString(path, "0") }
 
 // takenAfter returns when the take's first checkpoint after a step was.
 func (t *take) takenAfter(step int64) (when time.Time, ok bool) {

@@ -118,11 +118,11 @@ func TestExactNeedsEachFact(t *testing.T) {
 			s.notAgain("history.25")
 			s.resumed.checkpoints[0].step, s.unbroken.checkpoints[1].step, s.Watch.Restart = 40, 40, []string{"state"}
 		}, Unproven, "did not write history.25,"},
-		{"the same, and no other of its pattern", func(s *story) {
+		{"the same, and named by itself", func(s *story) {
 			s.nextSet()
 			s.notAgain("history.25")
 			s.Compare = []string{"history.25", "log"}
-		}, Unproven, "did not write history.25,"},
+		}, Exact, ""},
 		{"a resumed job that ends before the other is stopped", func(s *story) {
 			s.unbroken.stopped, s.unbroken.checkpoints = true, append(s.unbroken.checkpoints, checkpoint{at: "step 50"})
 		}, BadRestart, "is at step 40, not step 50"},
