@@ -8,6 +8,8 @@ Script: `test/e2e/rehearse/rehearse-excuses-label-after-next-set.sh`. A model fo
 
 **Fix.** As in 0.7.0, it must also precede the next set, and the resumed job must continue its series.
 
-**Test.** The script, which failed before the fix, and two cases of `TestExactNeedsEachFact`.
+A first try went by the date of the next checkpoint alone. That is the date of its `--done` file, so the script passed only when the two files had one tick of the clock.
+
+**Test.** The script, which failed before the fix, and three cases of `TestExactNeedsEachFact`.
 
 **Cost.** A watched job gets 22 if such a file has no later one whose name differs only in numbers, as in 0.7.0.

@@ -62,6 +62,12 @@ func (r *rehearsal) goesWithSet(resumed *take, path string) bool {
 	if len(r.Watch.Restart) == 0 || !hasNext || !r.unbroken.changed[path].Before(next) {
 		return false
 	}
+	// A checkpoint is dated by its last file, which may be the --done file. The set was begun sooner.
+	for other, changed := range resumed.atKill {
+		if r.names.InSet(other) && changed.After(resumed.taken) && changed.Before(resumed.atKill[path]) {
+			return false
+		}
+	}
 	if savedLate := r.Watch.Done == "" && r.names.Labelled(); !savedLate && !labelIn(resumed.label).MatchString(path) {
 		return false
 	}

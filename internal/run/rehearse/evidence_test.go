@@ -98,6 +98,11 @@ func TestExactNeedsEachFact(t *testing.T) {
 		{"no read of the first set", func(s *story) { s.resumed.readSet, s.resumed.notFirst = false, false }, Unproven, "not seen to read"},
 		{"no read of a set with no step", func(s *story) { s.resumed.readSet, s.Watch.Restart = false, []string{"state"} }, Unproven, "not seen to read"},
 		{"an output of the restored set's own step", func(s *story) { s.nextSet(); s.notAgain("history.20"); s.Watch.Done = "done.{step}" }, Exact, ""},
+		{"the same, but within the next set", func(s *story) {
+			s.nextSet()
+			s.resumed.atKill["restart.30"], s.resumed.atKill["history.20"] = second(28), second(29)
+			s.notAgain("history.20")
+		}, Unproven, "did not write history.20,"},
 		{"the same, but after the next set", func(s *story) {
 			s.nextSet()
 			s.write(s.unbroken, "history.20", "1234", 31)
