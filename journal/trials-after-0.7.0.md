@@ -28,4 +28,16 @@ Each had 10 to 25 minutes, read the changes in one part, and ran each find on 0.
 
 **The rate has not fallen.** About 130 fixes brought 25 regressions, and the scripts of the original bugs showed none of them. Most had one shape: a fix made Kedge stricter, and refused a right program that looked like the wrong one. The fixes that only changed who waits for whom, in the core, bred the fewest. Those that judge a user's files or steps bred the most.
 
-**What follows.** The fixes of these 36 finds need a trial of their own.
+## Trials of the fixes of those finds
+
+Each had about 20 minutes, of which it could run programs for ten.
+
+| Part | Finds | Regressions among them | Losses among them |
+|---|---|---|---|
+| Clients and watched programs | 6 | 3 | 1 |
+| Rehearsals | 10 | 8 | 0 |
+| Legs, pins and slow manifests | 5 | 5 | 0 |
+
+The 36 fixes thus had 21 finds beside them, of which 16 were regressions. That is a higher rate for each fix than before. Three places gave most of them, and each guesses at something that it is not told: which of a watched job's files are results, whether a NetCDF file with no record is an empty list, and whether a slow manifest is lost. In the first, using what the user has already said with `--compare` mended four finds at once. The full CI found one more regression, in an upgrade from release 0.3.0.
+
+**What follows.** The fixes of these 21 finds have had no trial. The launcher's and the keepers' second fixes have had none either.
