@@ -21,12 +21,6 @@ func (c Catalog) AwaitsMendingEntry(k *pb.Checkpoint) bool {
 	return Secure(k) && (slices.ContainsFunc(c.Stored.Durable, flawed) || slices.ContainsFunc(c.Pending.GetDurable(), flawed))
 }
 
-// AwaitsFindingEntry reports whether k has been found again, but the store log calls it lost, or is about to.
-func (c Catalog) AwaitsFindingEntry(k *pb.Checkpoint) bool {
-	lost := func(d *pb.DurableEntry) bool { return d.Id == k.Record.Id && d.Lost }
-	return !k.Lost() && !k.Health.NoManifest && (slices.ContainsFunc(c.Stored.Durable, lost) || slices.ContainsFunc(c.Pending.GetDurable(), lost))
-}
-
 // Filled reports whether k's directory has a good file for each bundle, so that a manifest may list them.
 func Filled(k *pb.Checkpoint) bool {
 	return k.Dir != "" && !k.Health.Unsearched && len(k.Health.Bad) == 0 && !slices.Contains(k.Written, false)

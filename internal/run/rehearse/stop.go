@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 )
 
@@ -74,14 +73,12 @@ func (r *rehearsal) mayCount(t *take, advice int) bool {
 	return all[1].step == all[0].step+1 && (all[0].bySCR || t.from != all[0].step+int64(advice) || !endsAlike)
 }
 
-var number = regexp.MustCompile(`\d+`)
-
-// renumbered returns the names, with 0 for each number, of the files that a take wrote and the unbroken run did not.
+// renumbered returns the series of the files that a take wrote and the unbroken run did not.
 func (r *rehearsal) renumbered(t *take) map[string]bool {
 	names := map[string]bool{}
 	for _, path := range t.written {
 		if _, both := r.unbroken.changed[path]; !both {
-			names[number.ReplaceAllString(path, "0")] = true
+			names[seriesOf(path)] = true
 		}
 	}
 	return names
@@ -103,7 +100,7 @@ func (r *rehearsal) apartFromStop(c comparison, t *take, advice int) comparison 
 		}
 		// A file that comes with each checkpoint has another number after a shift.
 		_, written := t.changed[d.path]
-		moved := shifted && !written && renumbered[number.ReplaceAllString(d.path, "0")]
+		moved := shifted && !written && renumbered[seriesOf(d.path)]
 		return d.how == isExtra || moved || changed(d.path)
 	})
 	if c.outputs = slices.DeleteFunc(c.outputs, changed); shifted {

@@ -153,7 +153,14 @@ func (d *Desk) mendsMonths(asked time.Time) (busy bool) {
 
 // findsAgain reports whether the store log may still call a checkpoint lost that was only slow to read.
 func (d *Desk) findsAgain() bool {
-	return d.inspector.Rereading() || slices.ContainsFunc(d.cat.Checkpoints, d.cat.AwaitsFindingEntry)
+	found := func(logged *pb.DurableEntry) bool {
+		if !logged.Lost {
+			return false
+		}
+		k := d.cat.Find(logged.Id)
+		return k != nil && !k.Lost() && !k.Health.NoManifest
+	}
+	return d.inspector.Rereading() || slices.ContainsFunc(d.cat.Stored.Durable, found) || slices.ContainsFunc(d.cat.Pending.GetDurable(), found)
 }
 
 // strandedPins returns those of pins that cannot reach the store, and whether any other has yet to.
