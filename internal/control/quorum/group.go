@@ -64,6 +64,7 @@ type Group struct {
 	senders     map[uint64]*pb.Voter // lets a newcomer answer before it knows the group
 	term        *Term
 	silent      int            // ticks since the leader last spoke
+	vacancy     int            // counts the leaders that this seat has given up
 	unheard     map[uint64]int // by seat, the ticks since it last spoke to this leader
 	outvoted    bool
 	vouched     atomic.Uint64
@@ -130,6 +131,9 @@ func (g *Group) Receive(from *pb.Voter, message []byte) {
 	g.enqueue(func() {
 		g.senders[from.Id] = from
 		delete(g.unheard, from.Id)
+		if m.GetType() == raftpb.MsgPreVote {
+			g.replaceSilent(electionTicks - skewTicks) // or Raft would ignore the seat whose turn is first
+		}
 		_ = g.node.Step(m) // refuses only strays, such as a reply from a removed seat
 		if from.Id == g.node.BasicStatus().Lead {
 			g.silent = 0
@@ -148,33 +152,6 @@ func (g *Group) enqueue(work func()) {
 	}
 }
 
-// Died says that the process at address has ended. If it led, the election need not wait for a timeout.
-func (g *Group) Died(address string) {
-	g.enqueue(func() {
-		if dead := g.node.BasicStatus().Lead; dead != raft.None && g.address(dead).GetAddress() == address {
-			g.replace(dead)
-		}
-	})
-}
-
-// replace gives up on the leader. Seats stand in turn, so as not to split the vote.
-func (g *Group) replace(leader uint64) {
-	must(g.node.ForgetLeader())
-	turn := 1
-	for _, id := range g.storage.conf.GetVoters() {
-		if id != leader && id < g.config.Self.Id {
-			turn++
-		}
-	}
-	time.AfterFunc(time.Duration(turn)*g.tickTime()/2, func() {
-		g.enqueue(func() {
-			if status := g.node.BasicStatus(); status.Lead == raft.None && status.RaftState == raft.StateFollower {
-				must(g.node.Campaign())
-			}
-		})
-	})
-}
-
 func (g *Group) tickTime() time.Duration { return g.config.Patience() / electionTicks }
 
 func (g *Group) untilTick() time.Duration { return tick.Until(g.tickTime()) }
@@ -189,8 +166,9 @@ func (g *Group) tick() {
 	}
 	if status := g.node.BasicStatus(); status.RaftState != raft.StateFollower || status.Lead == raft.None {
 		g.node.Tick()
-	} else if g.silent++; g.silent >= electionTicks {
-		g.replace(status.Lead)
+	} else {
+		g.silent++
+		g.replaceSilent(electionTicks)
 	}
 }
 

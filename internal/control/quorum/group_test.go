@@ -55,7 +55,7 @@ func (p *process) sit(id uint64, start func(context.Context, Config) *Group) {
 	var ctx context.Context
 	ctx, p.stop = context.WithCancel(n.ctx)
 	p.group = start(ctx, Config{
-		Self: self, Machine: p, Patience: func() time.Duration { return 1500 * time.Millisecond },
+		Self: self, Machine: p, Patience: func() time.Duration { return patience },
 		Outvoted: p.outvoted.Store,
 		Lead:     func(_ context.Context, term *Term) { n.Lock(); defer n.Unlock(); p.term = term },
 		Send: func(to *pb.Voter, message []byte) {
