@@ -4,6 +4,7 @@
 #
 #   NODES    agents in racks of 32, each with one rank of 16 KiB: 288. Three racks are spares. Allow a core for every 64.
 #   FAULTS   in their order: "killed silent killed-rack silent-rack frozen". A silent node's packets are dropped, and a frozen one's kernel answers.
+#            "silent-leader-rack" and its like strike the leader's. That has ranks only once another rack has been lost.
 #            With "late", two nodes stand still for a moment, so that the leader bears more silence from then on.
 # shellcheck disable=SC1091,SC2154 # like the script tests, it has their library and a directory of its own
 . "$(dirname "$0")/../lib/lib.sh" own-network local
@@ -40,8 +41,12 @@ for fault in ${FAULTS:-killed silent killed-rack silent-rack frozen}; do
     continue
   fi
   sleep "10.$RANDOM"
-  rack=$((rack + 1))
-  victims=$(ask status "'|'.join(n['hello']['name'] for n in j['nodes'] if n['hello']['domain'] == 'rack$rack')")
+  domain=rack$((++rack))
+  if [[ $fault == *leader* ]]; then
+    sleep "10.$RANDOM" # the nodes stand by the next
+    domain=$(ask status "[n['hello']['domain'] for n in j['nodes'] if n['hello']['name'] == j['leader']][0]")
+  fi
+  victims=$(ask status "'|'.join(n['hello']['name'] for n in j['nodes'] if n['hello']['domain'] == '$domain')")
   [[ $fault == *-rack ]] || victims=${victims%%|*}
   mapfile -t pids < <(processes "$victims")
   [[ $fault != silent* ]] || power_cut "${pids[@]}" | nft -f -

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -26,6 +27,7 @@ func (c editor) changeMembers(change *pb.Entry_Members) {
 	leaving := map[string]bool{}
 	for _, name := range change.Forget {
 		leaving[name] = true
+		delete(c.Addresses, name)
 	}
 	for _, m := range change.Join {
 		leaving[m.Name] = true
@@ -40,6 +42,14 @@ func (c editor) changeMembers(change *pb.Entry_Members) {
 		c.Next.Unheard, c.Next.Rebuilt, c.ForgotUnheard = true, false, true
 	}
 	slices.SortFunc(c.Members, byName)
+}
+
+// takeAddresses lets a later leader hail the hosts of the members that it has yet to meet. The store log does not list them.
+func (c editor) takeAddresses(op *pb.Entry_Addresses) {
+	if c.Addresses == nil {
+		c.Addresses = map[string]string{}
+	}
+	maps.Copy(c.Addresses, op.ByName)
 }
 
 // UnloggedMembers returns those that a later epoch may not find in the store log.

@@ -54,7 +54,7 @@ func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 	}
 	context.AfterFunc(ctx, func() {
 		a.pulse.end()
-		l.dismiss(id, a, errors.Is(context.Cause(ctx), errAgentEnded))
+		l.dismiss(id, a, errors.Is(context.Cause(ctx), errAgentEnded), link.Unacknowledged(timing.Glance))
 		// This frees a Send to a frozen node. It leaves time for the last word to the others.
 		time.AfterFunc(timing.Glance, link.Close)
 		a.close(l.lastWord())
@@ -135,7 +135,7 @@ func (l *leader) admit(id uint64, a *attendant, first *pb.Up, received time.Time
 	return ""
 }
 
-func (l *leader) dismiss(id uint64, a *attendant, ended bool) {
+func (l *leader) dismiss(id uint64, a *attendant, ended, quiet bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.sessions, id)
@@ -145,7 +145,11 @@ func (l *leader) dismiss(id uint64, a *attendant, ended bool) {
 	if l.names[a.hello.Name] == a {
 		delete(l.names, a.hello.Name)
 	}
-	l.postLocked(func(now time.Time) { l.coordinator.Part(id, ended, now) })
+	if ended || quiet {
+		l.postLocked(func(now time.Time) { l.coordinator.Part(id, ended, now) })
+	} else {
+		l.postLocked(func(now time.Time) { l.coordinator.Stall(id, now) })
+	}
 }
 
 // allHeardLocked returns a time at or after which each node that has a session has spoken.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"halyard.example/kedge/internal/control/coordinator/triage"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
 )
@@ -100,11 +102,46 @@ type linkedHost struct {
 func (h linkedHost) quiet(d time.Duration) bool { return h.link.Unacknowledged(d) }
 
 // call takes a refusal for an answer, and a failure of this node's own for no evidence.
-func (h linkedHost) call(ctx context.Context) bool {
-	conn, err := rpc.Dial(ctx, h.address)
-	if err == nil {
-		conn.Close()
-	}
+func (h linkedHost) call(ctx context.Context) bool { return callHost(ctx, h.address) == triage.Silent }
+
+// callHost opens a connection to a control port, and returns what that shows. A failure of this node's own shows nothing.
+func callHost(ctx context.Context, address string) triage.Sign {
+	conn, err := rpc.Dial(ctx, address)
 	var timeout net.Error
-	return errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH) || errors.As(err, &timeout) && timeout.Timeout()
+	switch {
+	case err == nil:
+		conn.Close()
+		return triage.Answers
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return triage.Refuses
+	case errors.Is(err, syscall.EHOSTUNREACH), errors.Is(err, syscall.ENETUNREACH), errors.As(err, &timeout) && timeout.Timeout():
+		return triage.Silent
+	}
+	return triage.NoSign
+}
+
+// absentHost is that of a node with no session. It keeps the first thing that a call shows.
+type absentHost struct {
+	address string
+	sign    atomic.Pointer[triage.Sign]
+}
+
+func (*absentHost) quiet(time.Duration) bool { return true }
+
+func (h *absentHost) call(ctx context.Context) bool {
+	sign := callHost(ctx, h.address)
+	if sign == triage.Silent || ctx.Err() != nil {
+		return true
+	}
+	h.sign.CompareAndSwap(nil, &sign)
+	return false
+}
+
+// seek hails the host of a node that has no session, and tells the coordinator what it has found.
+func (l *leader) seek(order triage.Hail) {
+	host := &absentHost{address: order.Address}
+	h := &hail{hailer: &l.hailer, host: host, falter: func() {}}
+	h.await(l.ctx, 0, max(order.Wait, l.hailer.leeway.get()))
+	sign := *cmp.Or(host.sign.Load(), new(triage.Silent))
+	l.post(func(time.Time) { l.coordinator.Hailed(order, sign) })
 }

@@ -143,6 +143,9 @@ func (l *leader) run() {
 			l.era.end()
 			return
 		}
+		for _, hail := range l.coordinator.Hails() {
+			go l.seek(hail)
+		}
 		if len(out.Entries) > 0 && l.commit(out.Entries) != nil {
 			return
 		}

@@ -180,17 +180,18 @@ type Catalog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // entries applied
 	LastId        uint64                 `protobuf:"varint,2,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
-	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                                     // the last run number
-	LastDrain     uint64                 `protobuf:"varint,210,opt,name=last_drain,json=lastDrain,proto3" json:"last_drain,omitempty"`            // the last drain number
-	Active        bool                   `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`                                     // no earlier epoch can still save
-	Recalled      bool                   `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`                                 // the records on the nodes' disks have been gathered
-	AllHeard      bool                   `protobuf:"varint,27,opt,name=all_heard,json=allHeard,proto3" json:"all_heard,omitempty"`                // from every node that may have one of an earlier epoch
-	ForgotUnheard bool                   `protobuf:"varint,28,opt,name=forgot_unheard,json=forgotUnheard,proto3" json:"forgot_unheard,omitempty"` // the roster dropped such a node; unlike next.unheard, no save clears this
-	Checkpoints   []*Checkpoint          `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`                            // by rising ID
-	Collected     []uint64               `protobuf:"varint,7,rep,packed,name=collected,proto3" json:"collected,omitempty"`                        // IDs of earlier epochs that must not be adopted again
-	Members       []*Member              `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`                                    // by name
-	Absences      []*Absence             `protobuf:"bytes,40,rep,name=absences,proto3" json:"absences,omitempty"`                                 // of nodes that are down, whether or not they are still members
-	Ailments      []*Ailment             `protobuf:"bytes,145,rep,name=ailments,proto3" json:"ailments,omitempty"`                                // the record of health
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                                                                                  // the last run number
+	LastDrain     uint64                 `protobuf:"varint,210,opt,name=last_drain,json=lastDrain,proto3" json:"last_drain,omitempty"`                                                         // the last drain number
+	Active        bool                   `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`                                                                                  // no earlier epoch can still save
+	Recalled      bool                   `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`                                                                              // the records on the nodes' disks have been gathered
+	AllHeard      bool                   `protobuf:"varint,27,opt,name=all_heard,json=allHeard,proto3" json:"all_heard,omitempty"`                                                             // from every node that may have one of an earlier epoch
+	ForgotUnheard bool                   `protobuf:"varint,28,opt,name=forgot_unheard,json=forgotUnheard,proto3" json:"forgot_unheard,omitempty"`                                              // the roster dropped such a node; unlike next.unheard, no save clears this
+	Checkpoints   []*Checkpoint          `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`                                                                         // by rising ID
+	Collected     []uint64               `protobuf:"varint,7,rep,packed,name=collected,proto3" json:"collected,omitempty"`                                                                     // IDs of earlier epochs that must not be adopted again
+	Members       []*Member              `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`                                                                                 // by name
+	Addresses     map[string]string      `protobuf:"bytes,850,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of the control ports of the members that have joined this epoch, by name
+	Absences      []*Absence             `protobuf:"bytes,40,rep,name=absences,proto3" json:"absences,omitempty"`                                                                              // of nodes that are down, whether or not they are still members
+	Ailments      []*Ailment             `protobuf:"bytes,145,rep,name=ailments,proto3" json:"ailments,omitempty"`                                                                             // the record of health
 	Run           *Run                   `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
 	EndedRuns     []string               `protobuf:"bytes,10,rep,name=ended_runs,json=endedRuns,proto3" json:"ended_runs,omitempty"`
 	Drain         *Drain                 `protobuf:"bytes,11,opt,name=drain,proto3" json:"drain,omitempty"`
@@ -324,6 +325,13 @@ func (x *Catalog) GetCollected() []uint64 {
 func (x *Catalog) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Catalog) GetAddresses() map[string]string {
+	if x != nil {
+		return x.Addresses
 	}
 	return nil
 }
@@ -1295,6 +1303,7 @@ type Entry struct {
 	//	*Entry_ViaStore_
 	//	*Entry_Abandon_
 	//	*Entry_Roll_
+	//	*Entry_Addresses_
 	//	*Entry_Ailment
 	//	*Entry_Upkeep
 	//	*Entry_Timesheet
@@ -1619,6 +1628,15 @@ func (x *Entry) GetRoll() *Entry_Roll {
 	return nil
 }
 
+func (x *Entry) GetAddresses() *Entry_Addresses {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_Addresses_); ok {
+			return x.Addresses
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetAilment() *Ailment {
 	if x != nil {
 		if x, ok := x.Op.(*Entry_Ailment); ok {
@@ -1847,6 +1865,10 @@ type Entry_Roll_ struct {
 	Roll *Entry_Roll `protobuf:"bytes,29,opt,name=roll,proto3,oneof"`
 }
 
+type Entry_Addresses_ struct {
+	Addresses *Entry_Addresses `protobuf:"bytes,850,opt,name=addresses,proto3,oneof"`
+}
+
 type Entry_Ailment struct {
 	Ailment *Ailment `protobuf:"bytes,145,opt,name=ailment,proto3,oneof"`
 }
@@ -1947,6 +1969,8 @@ func (*Entry_Abandon_) isEntry_Op() {}
 
 func (*Entry_Roll_) isEntry_Op() {}
 
+func (*Entry_Addresses_) isEntry_Op() {}
+
 func (*Entry_Ailment) isEntry_Op() {}
 
 func (*Entry_Upkeep) isEntry_Op() {}
@@ -1982,7 +2006,7 @@ type Checkpoint_Health struct {
 
 func (x *Checkpoint_Health) Reset() {
 	*x = Checkpoint_Health{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2018,7 @@ func (x *Checkpoint_Health) String() string {
 func (*Checkpoint_Health) ProtoMessage() {}
 
 func (x *Checkpoint_Health) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2087,7 @@ type Entry_Members struct {
 
 func (x *Entry_Members) Reset() {
 	*x = Entry_Members{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2099,7 @@ func (x *Entry_Members) String() string {
 func (*Entry_Members) ProtoMessage() {}
 
 func (x *Entry_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2146,7 @@ type Entry_Begin struct {
 
 func (x *Entry_Begin) Reset() {
 	*x = Entry_Begin{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2158,7 @@ func (x *Entry_Begin) String() string {
 func (*Entry_Begin) ProtoMessage() {}
 
 func (x *Entry_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2200,7 @@ type Entry_Commit struct {
 
 func (x *Entry_Commit) Reset() {
 	*x = Entry_Commit{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2212,7 @@ func (x *Entry_Commit) String() string {
 func (*Entry_Commit) ProtoMessage() {}
 
 func (x *Entry_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2268,7 @@ type Entry_Drained struct {
 
 func (x *Entry_Drained) Reset() {
 	*x = Entry_Drained{}
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2280,7 @@ func (x *Entry_Drained) String() string {
 func (*Entry_Drained) ProtoMessage() {}
 
 func (x *Entry_Drained) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[16]
+	mi := &file_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2335,7 @@ type Entry_ViaStore struct {
 
 func (x *Entry_ViaStore) Reset() {
 	*x = Entry_ViaStore{}
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2347,7 @@ func (x *Entry_ViaStore) String() string {
 func (*Entry_ViaStore) ProtoMessage() {}
 
 func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[17]
+	mi := &file_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2394,7 @@ type Entry_Abandon struct {
 
 func (x *Entry_Abandon) Reset() {
 	*x = Entry_Abandon{}
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2406,7 @@ func (x *Entry_Abandon) String() string {
 func (*Entry_Abandon) ProtoMessage() {}
 
 func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[18]
+	mi := &file_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2446,7 @@ type Entry_Roll struct {
 
 func (x *Entry_Roll) Reset() {
 	*x = Entry_Roll{}
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2458,7 @@ func (x *Entry_Roll) String() string {
 func (*Entry_Roll) ProtoMessage() {}
 
 func (x *Entry_Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[19]
+	mi := &file_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,13 +2488,56 @@ func (x *Entry_Roll) GetUp() []string {
 	return nil
 }
 
+type Entry_Addresses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByName        map[string]string      `protobuf:"bytes,1,rep,name=by_name,json=byName,proto3" json:"by_name,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry_Addresses) Reset() {
+	*x = Entry_Addresses{}
+	mi := &file_catalog_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry_Addresses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry_Addresses) ProtoMessage() {}
+
+func (x *Entry_Addresses) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry_Addresses.ProtoReflect.Descriptor instead.
+func (*Entry_Addresses) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{10, 7}
+}
+
+func (x *Entry_Addresses) GetByName() map[string]string {
+	if x != nil {
+		return x.ByName
+	}
+	return nil
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\rfitness.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\xc8\n" +
-	"\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\x0ftimesheet.proto\x1a\fupkeep.proto\"\xc4\v\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -2483,7 +2550,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x0eforgot_unheard\x18\x1c \x01(\bR\rforgotUnheard\x123\n" +
 	"\vcheckpoints\x18\x06 \x03(\v2\x11.kedge.CheckpointR\vcheckpoints\x12\x1c\n" +
 	"\tcollected\x18\a \x03(\x04R\tcollected\x12'\n" +
-	"\amembers\x18\b \x03(\v2\r.kedge.MemberR\amembers\x12*\n" +
+	"\amembers\x18\b \x03(\v2\r.kedge.MemberR\amembers\x12<\n" +
+	"\taddresses\x18\xd2\x06 \x03(\v2\x1d.kedge.Catalog.AddressesEntryR\taddresses\x12*\n" +
 	"\babsences\x18( \x03(\v2\x0e.kedge.AbsenceR\babsences\x12+\n" +
 	"\bailments\x18\x91\x01 \x03(\v2\x0e.kedge.AilmentR\bailments\x12\x1c\n" +
 	"\x03run\x18\t \x01(\v2\n" +
@@ -2516,7 +2584,10 @@ const file_catalog_proto_rawDesc = "" +
 	"\acession\x18\x8c\x01 \x01(\v2\x0e.kedge.CessionR\acession\x12\x1e\n" +
 	"\n" +
 	"given_back\x18\x8d\x01 \x01(\bR\tgivenBack\x12)\n" +
-	"\akeepers\x18\xf4\x03 \x01(\v2\x0e.kedge.KeepersR\akeepers\"\x87\x02\n" +
+	"\akeepers\x18\xf4\x03 \x01(\v2\x0e.kedge.KeepersR\akeepers\x1a<\n" +
+	"\x0eAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x02\n" +
 	"\aKeepers\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12/\n" +
 	"\x05zones\x18\x02 \x03(\v2\x19.kedge.Keepers.ZonesEntryR\x05zones\x12\x16\n" +
@@ -2614,7 +2685,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xea\x10\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xa9\x12\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -2646,7 +2717,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\arelease\x18\x1a \x01(\x04H\x00R\arelease\x124\n" +
 	"\tvia_store\x18\x1b \x01(\v2\x15.kedge.Entry.ViaStoreH\x00R\bviaStore\x120\n" +
 	"\aabandon\x18\x1c \x01(\v2\x14.kedge.Entry.AbandonH\x00R\aabandon\x12'\n" +
-	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x12+\n" +
+	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x127\n" +
+	"\taddresses\x18\xd2\x06 \x01(\v2\x16.kedge.Entry.AddressesH\x00R\taddresses\x12+\n" +
 	"\aailment\x18\x91\x01 \x01(\v2\x0e.kedge.AilmentH\x00R\aailment\x12'\n" +
 	"\x06upkeep\x182 \x01(\v2\r.kedge.UpkeepH\x00R\x06upkeep\x121\n" +
 	"\ttimesheet\x18\x96\x01 \x01(\v2\x10.kedge.TimesheetH\x00R\ttimesheet\x121\n" +
@@ -2687,7 +2759,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04skip\x18\x02 \x01(\v2\v.kedge.SkipR\x04skip\x1a:\n" +
 	"\x04Roll\x12\"\n" +
 	"\x04down\x18\x01 \x03(\v2\x0e.kedge.AbsenceR\x04down\x12\x0e\n" +
-	"\x02up\x18\x02 \x03(\tR\x02upB\x04\n" +
+	"\x02up\x18\x02 \x03(\tR\x02up\x1a\x83\x01\n" +
+	"\tAddresses\x12;\n" +
+	"\aby_name\x18\x01 \x03(\v2\".kedge.Entry.Addresses.ByNameEntryR\x06byName\x1a9\n" +
+	"\vByNameEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x04\n" +
 	"\x02opB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
@@ -2703,7 +2780,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_catalog_proto_goTypes = []any{
 	(Checkpoint_Stage)(0),     // 0: kedge.Checkpoint.Stage
 	(Checkpoint_Route)(0),     // 1: kedge.Checkpoint.Route
@@ -2719,90 +2796,96 @@ var file_catalog_proto_goTypes = []any{
 	(*Drain)(nil),             // 11: kedge.Drain
 	(*Batch)(nil),             // 12: kedge.Batch
 	(*Entry)(nil),             // 13: kedge.Entry
-	nil,                       // 14: kedge.Keepers.ZonesEntry
-	(*Checkpoint_Health)(nil), // 15: kedge.Checkpoint.Health
-	(*Entry_Members)(nil),     // 16: kedge.Entry.Members
-	(*Entry_Begin)(nil),       // 17: kedge.Entry.Begin
-	(*Entry_Commit)(nil),      // 18: kedge.Entry.Commit
-	(*Entry_Drained)(nil),     // 19: kedge.Entry.Drained
-	(*Entry_ViaStore)(nil),    // 20: kedge.Entry.ViaStore
-	(*Entry_Abandon)(nil),     // 21: kedge.Entry.Abandon
-	(*Entry_Roll)(nil),        // 22: kedge.Entry.Roll
-	(*Member)(nil),            // 23: kedge.Member
-	(*Ailment)(nil),           // 24: kedge.Ailment
-	(*Ledger)(nil),            // 25: kedge.Ledger
-	(*Notices)(nil),           // 26: kedge.Notices
-	(*Totals)(nil),            // 27: kedge.Totals
-	(*Event)(nil),             // 28: kedge.Event
-	(*Record)(nil),            // 29: kedge.Record
-	(*Keeping)(nil),           // 30: kedge.Keeping
-	(*Outcome)(nil),           // 31: kedge.Outcome
-	(*Choice)(nil),            // 32: kedge.Choice
-	(*Upkeep)(nil),            // 33: kedge.Upkeep
-	(*Timesheet)(nil),         // 34: kedge.Timesheet
-	(*Lineage)(nil),           // 35: kedge.Lineage
-	(*Skip)(nil),              // 36: kedge.Skip
+	nil,                       // 14: kedge.Catalog.AddressesEntry
+	nil,                       // 15: kedge.Keepers.ZonesEntry
+	(*Checkpoint_Health)(nil), // 16: kedge.Checkpoint.Health
+	(*Entry_Members)(nil),     // 17: kedge.Entry.Members
+	(*Entry_Begin)(nil),       // 18: kedge.Entry.Begin
+	(*Entry_Commit)(nil),      // 19: kedge.Entry.Commit
+	(*Entry_Drained)(nil),     // 20: kedge.Entry.Drained
+	(*Entry_ViaStore)(nil),    // 21: kedge.Entry.ViaStore
+	(*Entry_Abandon)(nil),     // 22: kedge.Entry.Abandon
+	(*Entry_Roll)(nil),        // 23: kedge.Entry.Roll
+	(*Entry_Addresses)(nil),   // 24: kedge.Entry.Addresses
+	nil,                       // 25: kedge.Entry.Addresses.ByNameEntry
+	(*Member)(nil),            // 26: kedge.Member
+	(*Ailment)(nil),           // 27: kedge.Ailment
+	(*Ledger)(nil),            // 28: kedge.Ledger
+	(*Notices)(nil),           // 29: kedge.Notices
+	(*Totals)(nil),            // 30: kedge.Totals
+	(*Event)(nil),             // 31: kedge.Event
+	(*Record)(nil),            // 32: kedge.Record
+	(*Keeping)(nil),           // 33: kedge.Keeping
+	(*Outcome)(nil),           // 34: kedge.Outcome
+	(*Choice)(nil),            // 35: kedge.Choice
+	(*Upkeep)(nil),            // 36: kedge.Upkeep
+	(*Timesheet)(nil),         // 37: kedge.Timesheet
+	(*Lineage)(nil),           // 38: kedge.Lineage
+	(*Skip)(nil),              // 39: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
 	8,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
-	23, // 1: kedge.Catalog.members:type_name -> kedge.Member
-	7,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
-	24, // 3: kedge.Catalog.ailments:type_name -> kedge.Ailment
-	9,  // 4: kedge.Catalog.run:type_name -> kedge.Run
-	11, // 5: kedge.Catalog.drain:type_name -> kedge.Drain
-	25, // 6: kedge.Catalog.next:type_name -> kedge.Ledger
-	25, // 7: kedge.Catalog.pending:type_name -> kedge.Ledger
-	25, // 8: kedge.Catalog.stored:type_name -> kedge.Ledger
-	26, // 9: kedge.Catalog.unstored:type_name -> kedge.Notices
-	27, // 10: kedge.Catalog.totals:type_name -> kedge.Totals
-	28, // 11: kedge.Catalog.events:type_name -> kedge.Event
-	23, // 12: kedge.Catalog.electorate:type_name -> kedge.Member
-	5,  // 13: kedge.Catalog.half_drained:type_name -> kedge.HalfDrained
-	6,  // 14: kedge.Catalog.cession:type_name -> kedge.Cession
-	4,  // 15: kedge.Catalog.keepers:type_name -> kedge.Keepers
-	14, // 16: kedge.Keepers.zones:type_name -> kedge.Keepers.ZonesEntry
-	29, // 17: kedge.HalfDrained.record:type_name -> kedge.Record
-	30, // 18: kedge.Cession.keeping:type_name -> kedge.Keeping
-	29, // 19: kedge.Checkpoint.record:type_name -> kedge.Record
-	0,  // 20: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
-	1,  // 21: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
-	15, // 22: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
-	31, // 23: kedge.Run.outcomes:type_name -> kedge.Outcome
-	10, // 24: kedge.Run.rounds:type_name -> kedge.Round
-	32, // 25: kedge.Run.verdict:type_name -> kedge.Choice
-	2,  // 26: kedge.Run.standing:type_name -> kedge.Run.Standing
-	32, // 27: kedge.Round.choice:type_name -> kedge.Choice
-	13, // 28: kedge.Batch.entries:type_name -> kedge.Entry
-	16, // 29: kedge.Entry.members:type_name -> kedge.Entry.Members
-	29, // 30: kedge.Entry.adopt:type_name -> kedge.Record
-	17, // 31: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	31, // 32: kedge.Entry.skip:type_name -> kedge.Outcome
-	18, // 33: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	32, // 34: kedge.Entry.choose:type_name -> kedge.Choice
-	11, // 35: kedge.Entry.drain:type_name -> kedge.Drain
-	19, // 36: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	28, // 37: kedge.Entry.event:type_name -> kedge.Event
-	26, // 38: kedge.Entry.notices:type_name -> kedge.Notices
-	20, // 39: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
-	21, // 40: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
-	22, // 41: kedge.Entry.roll:type_name -> kedge.Entry.Roll
-	24, // 42: kedge.Entry.ailment:type_name -> kedge.Ailment
-	33, // 43: kedge.Entry.upkeep:type_name -> kedge.Upkeep
-	34, // 44: kedge.Entry.timesheet:type_name -> kedge.Timesheet
-	2,  // 45: kedge.Entry.standing:type_name -> kedge.Run.Standing
-	6,  // 46: kedge.Entry.cede:type_name -> kedge.Cession
-	4,  // 47: kedge.Entry.keepers:type_name -> kedge.Keepers
-	23, // 48: kedge.Entry.Members.join:type_name -> kedge.Member
-	9,  // 49: kedge.Entry.Begin.run:type_name -> kedge.Run
-	35, // 50: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	29, // 51: kedge.Entry.Commit.record:type_name -> kedge.Record
-	36, // 52: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	7,  // 53: kedge.Entry.Roll.down:type_name -> kedge.Absence
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	26, // 1: kedge.Catalog.members:type_name -> kedge.Member
+	14, // 2: kedge.Catalog.addresses:type_name -> kedge.Catalog.AddressesEntry
+	7,  // 3: kedge.Catalog.absences:type_name -> kedge.Absence
+	27, // 4: kedge.Catalog.ailments:type_name -> kedge.Ailment
+	9,  // 5: kedge.Catalog.run:type_name -> kedge.Run
+	11, // 6: kedge.Catalog.drain:type_name -> kedge.Drain
+	28, // 7: kedge.Catalog.next:type_name -> kedge.Ledger
+	28, // 8: kedge.Catalog.pending:type_name -> kedge.Ledger
+	28, // 9: kedge.Catalog.stored:type_name -> kedge.Ledger
+	29, // 10: kedge.Catalog.unstored:type_name -> kedge.Notices
+	30, // 11: kedge.Catalog.totals:type_name -> kedge.Totals
+	31, // 12: kedge.Catalog.events:type_name -> kedge.Event
+	26, // 13: kedge.Catalog.electorate:type_name -> kedge.Member
+	5,  // 14: kedge.Catalog.half_drained:type_name -> kedge.HalfDrained
+	6,  // 15: kedge.Catalog.cession:type_name -> kedge.Cession
+	4,  // 16: kedge.Catalog.keepers:type_name -> kedge.Keepers
+	15, // 17: kedge.Keepers.zones:type_name -> kedge.Keepers.ZonesEntry
+	32, // 18: kedge.HalfDrained.record:type_name -> kedge.Record
+	33, // 19: kedge.Cession.keeping:type_name -> kedge.Keeping
+	32, // 20: kedge.Checkpoint.record:type_name -> kedge.Record
+	0,  // 21: kedge.Checkpoint.stage:type_name -> kedge.Checkpoint.Stage
+	1,  // 22: kedge.Checkpoint.route:type_name -> kedge.Checkpoint.Route
+	16, // 23: kedge.Checkpoint.health:type_name -> kedge.Checkpoint.Health
+	34, // 24: kedge.Run.outcomes:type_name -> kedge.Outcome
+	10, // 25: kedge.Run.rounds:type_name -> kedge.Round
+	35, // 26: kedge.Run.verdict:type_name -> kedge.Choice
+	2,  // 27: kedge.Run.standing:type_name -> kedge.Run.Standing
+	35, // 28: kedge.Round.choice:type_name -> kedge.Choice
+	13, // 29: kedge.Batch.entries:type_name -> kedge.Entry
+	17, // 30: kedge.Entry.members:type_name -> kedge.Entry.Members
+	32, // 31: kedge.Entry.adopt:type_name -> kedge.Record
+	18, // 32: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	34, // 33: kedge.Entry.skip:type_name -> kedge.Outcome
+	19, // 34: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	35, // 35: kedge.Entry.choose:type_name -> kedge.Choice
+	11, // 36: kedge.Entry.drain:type_name -> kedge.Drain
+	20, // 37: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	31, // 38: kedge.Entry.event:type_name -> kedge.Event
+	29, // 39: kedge.Entry.notices:type_name -> kedge.Notices
+	21, // 40: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
+	22, // 41: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
+	23, // 42: kedge.Entry.roll:type_name -> kedge.Entry.Roll
+	24, // 43: kedge.Entry.addresses:type_name -> kedge.Entry.Addresses
+	27, // 44: kedge.Entry.ailment:type_name -> kedge.Ailment
+	36, // 45: kedge.Entry.upkeep:type_name -> kedge.Upkeep
+	37, // 46: kedge.Entry.timesheet:type_name -> kedge.Timesheet
+	2,  // 47: kedge.Entry.standing:type_name -> kedge.Run.Standing
+	6,  // 48: kedge.Entry.cede:type_name -> kedge.Cession
+	4,  // 49: kedge.Entry.keepers:type_name -> kedge.Keepers
+	26, // 50: kedge.Entry.Members.join:type_name -> kedge.Member
+	9,  // 51: kedge.Entry.Begin.run:type_name -> kedge.Run
+	38, // 52: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	32, // 53: kedge.Entry.Commit.record:type_name -> kedge.Record
+	39, // 54: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	7,  // 55: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	25, // 56: kedge.Entry.Addresses.by_name:type_name -> kedge.Entry.Addresses.ByNameEntry
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2848,6 +2931,7 @@ func file_catalog_proto_init() {
 		(*Entry_ViaStore_)(nil),
 		(*Entry_Abandon_)(nil),
 		(*Entry_Roll_)(nil),
+		(*Entry_Addresses_)(nil),
 		(*Entry_Ailment)(nil),
 		(*Entry_Upkeep)(nil),
 		(*Entry_Timesheet)(nil),
@@ -2865,7 +2949,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

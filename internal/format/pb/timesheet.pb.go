@@ -184,6 +184,7 @@ type Timesheet struct {
 	StageMs        []int64         `protobuf:"varint,221,rep,packed,name=stage_ms,json=stageMs,proto3" json:"stage_ms,omitempty"`                 // by Stage; they add up to recovery_ms
 	LastStageMs    []int64         `protobuf:"varint,222,rep,packed,name=last_stage_ms,json=lastStageMs,proto3" json:"last_stage_ms,omitempty"`   // and these to last_recovery_ms
 	WorkedLaunch   string          `protobuf:"bytes,223,opt,name=worked_launch,json=workedLaunch,proto3" json:"worked_launch,omitempty"`          // the last launch of `kedge run` in which the job has worked
+	LaunchMs       int64           `protobuf:"varint,850,opt,name=launch_ms,json=launchMs,proto3" json:"launch_ms,omitempty"`                     // how long that took to get there, without its restore; absent up to release 0.7.0
 	FailedLaunch   string          `protobuf:"bytes,24,opt,name=failed_launch,json=failedLaunch,proto3" json:"failed_launch,omitempty"`           // the last of which `kedge run` has said that it failed
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -499,6 +500,13 @@ func (x *Timesheet) GetWorkedLaunch() string {
 	return ""
 }
 
+func (x *Timesheet) GetLaunchMs() int64 {
+	if x != nil {
+		return x.LaunchMs
+	}
+	return 0
+}
+
 func (x *Timesheet) GetFailedLaunch() string {
 	if x != nil {
 		return x.FailedLaunch
@@ -570,7 +578,7 @@ var File_timesheet_proto protoreflect.FileDescriptor
 
 const file_timesheet_proto_rawDesc = "" +
 	"\n" +
-	"\x0ftimesheet.proto\x12\x05kedge\"\xa0\f\n" +
+	"\x0ftimesheet.proto\x12\x05kedge\"\xbe\f\n" +
 	"\tTimesheet\x12\x19\n" +
 	"\bspent_ms\x18\x01 \x03(\x03R\aspentMs\x12,\n" +
 	"\x04open\x18\x02 \x01(\x0e2\x18.kedge.Timesheet.AccountR\x04open\x12\x17\n" +
@@ -622,7 +630,8 @@ const file_timesheet_proto_rawDesc = "" +
 	"\x05stage\x18\xdc\x01 \x01(\x0e2\x16.kedge.Timesheet.StageR\x05stage\x12\x1a\n" +
 	"\bstage_ms\x18\xdd\x01 \x03(\x03R\astageMs\x12#\n" +
 	"\rlast_stage_ms\x18\xde\x01 \x03(\x03R\vlastStageMs\x12$\n" +
-	"\rworked_launch\x18\xdf\x01 \x01(\tR\fworkedLaunch\x12#\n" +
+	"\rworked_launch\x18\xdf\x01 \x01(\tR\fworkedLaunch\x12\x1c\n" +
+	"\tlaunch_ms\x18\xd2\x06 \x01(\x03R\blaunchMs\x12#\n" +
 	"\rfailed_launch\x18\x18 \x01(\tR\ffailedLaunch\"s\n" +
 	"\aAccount\x12\t\n" +
 	"\x05QUEUE\x10\x00\x12\b\n" +

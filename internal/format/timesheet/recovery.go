@@ -47,3 +47,6 @@ func (s Sheet) endRecovery() {
 	}
 	s.FailedRun, s.RecoveryMs, s.StageMs, s.Stage = "", 0, nil, Noticing
 }
+
+// RelaunchMs returns what it would cost to launch the job again: the last launch's time, and the work that no checkpoint holds.
+func (s Sheet) RelaunchMs() int64 { return s.LaunchMs + max(0, s.Spent(Work)-s.HeadWorkMs) }

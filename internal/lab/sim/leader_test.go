@@ -146,6 +146,7 @@ func (w *world) stepLeader(l *leader) {
 	}
 	l.jobs = slices.DeleteFunc(l.jobs, w.advance)
 	l.sessions = slices.DeleteFunc(l.sessions, func(s *session) bool { return !w.hear(l, s) })
+	followHails(w, l)
 	for range 1 + w.rand.IntN(3) {
 		if l.held == nil {
 			for _, event := range l.inbox {
@@ -156,6 +157,7 @@ func (w *world) stepLeader(l *leader) {
 			l.c.Overdue = slices.ContainsFunc(l.sessions, func(s *session) bool { return s.leaderWaits > patience/5 })
 			l.c.Beat()
 			l.held = new(l.c.Step(w.now))
+			beginHails(w, l)
 			checkPictures(w, l)
 			checkRest(w, l)
 			checkVerdicts(w, l)
@@ -213,8 +215,11 @@ func (w *world) hear(l *leader, s *session) bool {
 		s.leaderWaits = 0
 	}
 	if s.leaderGone = s.nodeGone && linked || s.leaderWaits > patience; s.leaderGone {
-		now := w.now
-		l.inbox = append(l.inbox, func() { notePartingOf(l, s.node, now); l.c.Disconnect(s.id, now); delete(l.heard, s.node) })
+		now, part := w.now, l.c.Disconnect
+		if hostAnswers(l, s.node) {
+			part = l.c.Stall
+		}
+		l.inbox = append(l.inbox, func() { notePartingOf(l, s.node, now); part(s.id, now); delete(l.heard, s.node) })
 	}
 	return !s.leaderGone
 }

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/coordinator/triage"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -10,6 +12,57 @@ import (
 type inquest struct {
 	began  time.Time
 	parted map[string]time.Time
+	mute   map[string]time.Time // when each node's host last could not have answered
+	hails  []openHail
+}
+
+type openHail struct {
+	triage.Hail
+	began time.Time
+}
+
+func hostAnswers(l *leader, n *node) bool { return n.up && n.side == l.node.side }
+
+func beginHails(w *world, l *leader) {
+	for _, hail := range l.c.Hails() {
+		l.hails = append(l.hails, openHail{hail, w.now})
+	}
+}
+
+// followHails ends those that have a sign. Half of the dead nodes have lost their power, and the rest only their agents.
+func followHails(w *world, l *leader) {
+	if l.mute == nil {
+		l.mute = map[string]time.Time{}
+	}
+	for _, n := range w.nodes {
+		if !hostAnswers(l, n) {
+			l.mute[n.name] = w.now
+		}
+	}
+	l.hails = slices.DeleteFunc(l.hails, func(h openHail) bool {
+		i, sign := slices.IndexFunc(w.nodes, func(n *node) bool { return n.name == h.Address }), triage.Silent
+		switch {
+		case i >= 0 && hostAnswers(l, w.nodes[i]):
+			sign = triage.Answers
+		case i >= 0 && w.nodes[i].side == l.node.side && w.nodes[i].hello.GetIncarnation()&2 == 0:
+			sign = triage.Refuses
+		case w.now.Sub(h.began) < h.Wait:
+			return false
+		}
+		l.inbox = append(l.inbox, func() { l.c.Hailed(h.Hail, sign) })
+		return true
+	})
+}
+
+// onlyStalls reports whether n's host has answered ever since before this leader missed it, and no leader has missed it for long.
+func onlyStalls(w *world, l *leader, n *node, missed time.Duration) bool {
+	const toStall = 10 * time.Second
+	for _, a := range l.group.cat.Absences {
+		if a.Name == n.name {
+			missed = max(missed, w.now.Sub(time.UnixMilli(a.SinceUnixMs)))
+		}
+	}
+	return l.group.cat.Addresses[n.name] != "" && l.mute[n.name].Before(w.now.Add(-missed-tick)) && missed < toStall-time.Second
 }
 
 // notePartingOf leaves out a session whose greeting never came, or that only waited in the lobby.
@@ -22,7 +75,7 @@ func notePartingOf(l *leader, n *node, now time.Time) {
 	}
 }
 
-// checkVerdicts requires that a living node gets time to connect, and that no job waits for a dead one for good.
+// checkVerdicts requires that a living node gets time to connect, that a stalled one gets far more, and that no job waits for a dead one for good.
 func checkVerdicts(w *world, l *leader) {
 	const toRedial, toRegroup, most = 300 * time.Millisecond, 750 * time.Millisecond, 15 * time.Second
 	// A node may live with no session. Its peers' word of that stands for their patience, and then until the leader's next round.
@@ -40,6 +93,8 @@ func checkVerdicts(w *world, l *leader) {
 		case !absent:
 		case verdict == pb.NodeStatus_LOST && n.up && !hadTime:
 			w.violate("%s lives, and is called lost after %v by a leader of %v", n.name, missed, led)
+		case verdict == pb.NodeStatus_LOST && onlyStalls(w, l, n, missed):
+			w.violate("%s is called lost after %v, on a host that answers", n.name, missed)
 		case verdict != pb.NodeStatus_LOST && !n.up && missed > most && w.now.Sub(n.died) > toLearn && l.c.Standing(n.name).Sick == nil:
 			w.violate("%s is dead, and still %v after %v", n.name, verdict, missed)
 		}

@@ -57,11 +57,14 @@ func (f *Fleet) rosterStands() bool {
 func (f *Fleet) admit() {
 	change := &pb.Entry_Members{Announced: f.term.Settings().Nodes}
 	f.callRoll()
-	joining := false
+	joining, addresses := false, map[string]string{}
 	for _, n := range f.all {
 		member := &pb.Member{Name: n.Name(), Domain: n.Domain(), Disk: n.hello.Disk, DiskStay: n.hello.DiskSite.GetStay(), Earlier: n.Donor()}
 		if n.joining && !f.cat.HasMember(member) {
 			change.Join = append(change.Join, member)
+		}
+		if n.joining && f.cat.Addresses[n.Name()] != n.hello.ControlAddress {
+			addresses[n.Name()] = n.hello.ControlAddress
 		}
 		joining, n.joining, n.lost = joining || n.joining, false, false
 	}
@@ -69,6 +72,9 @@ func (f *Fleet) admit() {
 		f.term.Log(&pb.Entry{Op: &pb.Entry_Members_{Members: change}})
 	} else if joining {
 		f.term.Log(&pb.Entry{Op: &pb.Entry_Barrier{Barrier: true}})
+	}
+	if len(addresses) > 0 {
+		f.term.Log(&pb.Entry{Op: &pb.Entry_Addresses_{Addresses: &pb.Entry_Addresses{ByName: addresses}}})
 	}
 }
 

@@ -1,17 +1,21 @@
 package timekeeper
 
-import "halyard.example/kedge/internal/format/timesheet"
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/format/timesheet"
+)
 
 // followRecovery opens the stage that fits how the job stands. A new leader keeps the last one's until the launcher has spoken.
 func (k *Clock) followRecovery() {
 	s, launch := k.sheet, k.launcher.GetLaunch()
+	ago := k.launcher.GetLaunchAgeMs() + k.term.Since(k.launcherHeard).Milliseconds()
 	if s.FailedRun == "" {
-		if s.Open == timesheet.Work && launch != "" {
-			s.WorkedLaunch = launch
+		if s.Open == timesheet.Work && launch != "" && launch != s.WorkedLaunch {
+			s.WorkedLaunch, s.LaunchMs, k.news = launch, max(0, ago-s.OpenMs-k.restoreMs()), true
 		}
 		return
 	}
-	ago := k.launcher.GetLaunchAgeMs() + k.term.Since(k.launcherHeard).Milliseconds()
 	asked := k.restores.Joined() && s.Run != s.FailedRun && !k.runs.Failed() && !k.givenUp()
 	switch {
 	case asked && k.restores.Choosing():
@@ -28,4 +32,16 @@ func (k *Clock) followRecovery() {
 	default:
 		s.Reach(timesheet.Starting, ago)
 	}
+}
+
+// restoreMs returns how long the current run's restore took, or 0 if it has had none.
+func (k *Clock) restoreMs() int64 {
+	for _, e := range slices.Backward(k.cat.Events) {
+		if e.Kind == "restore" {
+			return e.TookMs
+		} else if e.Kind == "run" {
+			break
+		}
+	}
+	return 0
 }

@@ -1,5 +1,5 @@
 // Package timekeeper keeps the job's timesheet: it tells from what the leader sees which account is open.
-// No decision of the leader depends on it.
+// Of the leader's decisions, only its patience with a stalled agent depends on it.
 package timekeeper
 
 import (

@@ -1,11 +1,13 @@
 package triage
 
 import (
+	"cmp"
 	"time"
 
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/timesheet"
 )
 
 // This is the one place that judges whether a node with no session is lost to the job. Launchers act on the verdict, and time nothing themselves.
@@ -21,6 +23,10 @@ const (
 	// sickWait is for a node on a network that is known to be bad, and soundedWait for one that is known to be alive there.
 	sickWait    = 30 * time.Second
 	soundedWait = 10 * time.Minute
+	// An agent that stands still on a host that answers gets one part in stallShare of what a relaunch would cost.
+	// The least is more than a busy machine starves one for. After the most, the calls would fill the queue of its port.
+	stallShare                    = 10
+	leastStallWait, mostStallWait = 10 * time.Second, 100 * time.Second
 )
 
 // inquest is what bears on all absences at once.
@@ -29,19 +35,25 @@ type inquest struct {
 	regrouped    bool              // that time has passed
 	formerLeader string            // its address
 	seats        map[string]string // the first voters' names, by address
+	greeted      time.Time         // when a node last connected
+	hailing      int               // hails under way
 	blips
 }
 
 // NoteParting takes in whether the agent has ended, with whose session n has just gone down.
 func (tr *Triage) NoteParting(n *fleet.Node, ended bool) {
-	if chartOf(n).ended = ended; !ended {
+	if chartOf(n).search = (search{sign: Refuses}); !ended {
+		chartOf(n).sign = Silent
 		tr.NoteFalter(n, n.Changed())
 	}
 }
 
+// NoteStall takes in, after NoteParting, that n's host answered to the last.
+func (tr *Triage) NoteStall(n *fleet.Node) { chartOf(n).sign = Answers }
+
 // NoteGreeting takes in the address of the leader that a node has lost, if this is a new one.
 func (tr *Triage) NoteGreeting(first *pb.Up, now time.Time) {
-	if first.Hello.Name != tr.term.Config().Hello.Name || tr.formerLeader != "" {
+	if tr.greeted = now; first.Hello.Name != tr.term.Config().Hello.Name || tr.formerLeader != "" {
 		return
 	}
 	// One that succeeds itself has been away, and the nodes are looking for any other leader first.
@@ -71,7 +83,7 @@ func (tr *Triage) followAbsences() {
 	}
 	tr.regrouped = true
 	for _, n := range tr.fleet.Absent() {
-		if !chartOf(n).ended && tr.DownFor(n) < regroupWait {
+		if sign := chartOf(n).sign; (sign == Silent || sign == NoSign && !tr.sought(n)) && tr.DownFor(n) < regroupWait {
 			tr.NoteFalter(n, now)
 		}
 	}
@@ -87,7 +99,8 @@ func (tr *Triage) DownFor(n *fleet.Node) time.Duration {
 
 // Verdict judges a node that is down.
 func (tr *Triage) Verdict(n *fleet.Node) pb.NodeStatus_Verdict {
-	mayYetFindLeader := tr.Regrouping() && !chartOf(n).ended && n.Name() != tr.seats[tr.formerLeader]
+	seenToEnd := chartOf(n).sign == Refuses && chartOf(n).hailed.IsZero() // a hail may have found the port of an agent that has a successor
+	mayYetFindLeader := tr.Regrouping() && !seenToEnd && !tr.led(n) || tr.awaitsSign(n)
 	switch {
 	case tr.term.Since(n.Changed()) < redial || mayYetFindLeader:
 		return pb.NodeStatus_MISSED
@@ -97,20 +110,38 @@ func (tr *Triage) Verdict(n *fleet.Node) pb.NodeStatus_Verdict {
 	return pb.NodeStatus_LOST
 }
 
+// led reports whether n was the last leader.
+func (tr *Triage) led(n *fleet.Node) bool { return n.Name() == tr.seats[tr.formerLeader] }
+
+// stallWait returns how long an agent may stand still.
+func (tr *Triage) stallWait() time.Duration {
+	sheet := timesheet.Sheet{State: (*timesheet.State)(cmp.Or(tr.term.Catalog().Next.Timesheet, &pb.Timesheet{}))}
+	return min(max(time.Duration(sheet.RelaunchMs())*time.Millisecond/stallShare, leastStallWait), mostStallWait)
+}
+
+// bearsStall reports whether n's absence is no outage. Stalls become one when they add up to the wait for a single one.
+func (tr *Triage) bearsStall(n *fleet.Node) bool {
+	c := chartOf(n)
+	return tr.awaitsSign(n) || c.sign == Answers && c.stalls < tr.stallWait()
+}
+
 // worthWaiting returns how long a running job should wait for a node that is likely to return. Either it is
 // replaced for being sick, or a relaunch would put the job back on the same nodes.
-func (tr *Triage) worthWaiting(n *fleet.Node) time.Duration {
+func (tr *Triage) worthWaiting(n *fleet.Node) (wait time.Duration) {
 	c, sickness := chartOf(n), tr.fleet.Standing(n).Sick
+	if c.sign == Answers {
+		wait = tr.stallWait()
+	}
 	switch {
 	case c.heard && sickness != nil:
 		return soundedWait
 	case c.heard:
-		return sickWait
-	case c.ended:
+		return max(wait, sickWait)
+	case c.sign == Refuses:
 	case sickness.GetDomain():
-		return sickWait
+		return max(wait, sickWait)
 	case tr.mayHaveBeenAway():
-		return blipWait
+		return max(wait, blipWait)
 	}
-	return 0
+	return wait
 }

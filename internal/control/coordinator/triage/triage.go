@@ -40,8 +40,9 @@ func New(tm *term.Term, fl *fleet.Fleet, ro *roles.Roles, at *attempts.Attempts)
 type chart struct {
 	counted time.Time // the start of its last absence that was looked at
 	heard   bool      // it is down only for a bad network: other nodes get its soundings, though not all of them
-	ended   bool      // its kernel refused connections to its port as it went down
 	shutOut time.Time // since when it has been down, while other nodes get all of its soundings
+	search
+	stalls time.Duration // for which its agent has stood still, since that last counted as an outage
 }
 
 func chartOf(n *fleet.Node) *chart { return fleet.Notes[chart](n) }
@@ -52,13 +53,15 @@ func (tr *Triage) Step() {
 		tr.mostHeard = time.Time{}
 	}
 	tr.followAbsences()
-	if tr.term.Since(tr.looked) < roundEvery {
+	tr.followHails()
+	round := tr.term.Since(tr.looked)
+	if round < roundEvery {
 		return
 	}
 	tr.looked = tr.term.Now()
 	tr.judgePaths()
 	tr.judgeShutOut()
-	tr.judgeOutages()
+	tr.judgeOutages(round)
 	tr.judgeLateness()
 	tr.judgeReads()
 	tr.judgeLeader()
@@ -156,8 +159,8 @@ func (tr *Triage) justBack(n *fleet.Node) bool {
 	return n.Live() && tr.term.Since(n.Changed()) < 3*tr.fleet.Pace().Heartbeat
 }
 
-// judgeOutages counts each absence once.
-func (tr *Triage) judgeOutages() {
+// judgeOutages counts each absence once. round is the time since it last did.
+func (tr *Triage) judgeOutages(round time.Duration) {
 	if !tr.fleet.AnyAbsent() {
 		return
 	}
@@ -165,10 +168,13 @@ func (tr *Triage) judgeOutages() {
 	for _, n := range tr.fleet.Absent() {
 		tr.record.Prolong(fitness.Subject{Name: n.Name()}, tr.term.Now())
 		c, since := chartOf(n), n.Changed()
-		if c.counted.Equal(since) || !tr.awayByItself(n) {
+		if c.sign == Answers && !c.counted.Equal(since) {
+			c.stalls += min(round, tr.term.Since(since))
+		}
+		if c.counted.Equal(since) || !tr.awayByItself(n) || tr.bearsStall(n) {
 			continue
 		}
-		c.counted = since
+		c.counted, c.stalls = since, 0
 		outage := fitness.Finding{Subject: fitness.Subject{Name: n.Name()}, Cause: pb.Ailment_OUTAGES}
 		if domain := domainOf(n); tr.record.IsSick(domain) {
 			tr.record.Prolong(domain, tr.term.Now())
