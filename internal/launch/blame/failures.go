@@ -19,6 +19,8 @@ type Failure struct {
 	Doubtful bool
 	// Charged says that it counts towards giving up.
 	Charged bool
+	// Stall is the hang that the nodes' last exam before a crash has shown. The crash may be the other ranks' time-out.
+	Stall *Failure
 }
 
 func (f *Failure) names(node string) bool {
@@ -38,6 +40,7 @@ type loop struct {
 	struck   []string // the nodes on which its failures began
 	tried    []int    // the slots that have been given to another node
 	vague    bool     // the judge's vague failure is one of its own
+	kept     []string // the nodes that were evicted, and had ranks in a later launch all the same
 	stranded *dossier // would be evicted if there were a spare
 }
 
@@ -50,6 +53,14 @@ func (j *Judge) Failed(now time.Time, f Failure, spares func(nodes []string) boo
 			j.conclude([]*dossier{d}, pb.Blame_CLEARED, "the job fails without it too")
 		}
 	}
+	stalledAgain := false
+	if f.Stall != nil && !f.General && (!f.Stall.Doubtful || !j.repeats(f)) {
+		f = Failure{Fault: pb.Blame_HANG, Suspects: f.Stall.Suspects, Doubtful: f.Stall.Doubtful, Charged: f.Charged}
+		if stalledAgain = j.loop.last != nil && j.loop.last.Stall.names(f.Suspects[0]); stalledAgain {
+			waiters := slices.DeleteFunc(j.trials(isFailure), func(d *dossier) bool { return !j.loop.last.names(d.Node) })
+			j.conclude(waiters, pb.Blame_CLEARED, "its ranks only waited for those of "+f.Suspects[0])
+		}
+	}
 	last, culprit := j.loop.last, j.likeliest(&f)
 	j.loop.last, j.loop.stranded = &f, nil
 	if culprit == "" {
@@ -57,7 +68,7 @@ func (j *Judge) Failed(now time.Time, f Failure, spares func(nodes []string) boo
 	}
 	// A failure whose evidence was vague, or missing, agrees with a later one that names a single node.
 	recalled := f.names(culprit) && slices.Contains(j.vague, culprit)
-	inARow := slices.Contains(j.loop.struck, culprit) || f.names(culprit) && last.allows(culprit) || recalled && j.loop.vague
+	inARow := slices.Contains(j.loop.struck, culprit) || f.names(culprit) && last.allows(culprit) || recalled && j.loop.vague || stalledAgain
 	d := j.strike(now, culprit, f)
 	if inARow && !slices.Contains(j.loop.struck, culprit) && last.Charged {
 		d.inLoop++
@@ -74,10 +85,15 @@ func (j *Judge) Failed(now time.Time, f Failure, spares func(nodes []string) boo
 	}
 }
 
+// repeats reports whether a crash began where the last one did, in a slot that no other node has had since the job got on.
+func (j *Judge) repeats(f Failure) bool {
+	return len(f.Suspects) > 0 && j.loop.last.allows(f.Suspects[0]) && !slices.Contains(j.loop.tried, slices.Index(j.slots, f.Suspects[0]))
+}
+
 // indict evicts a node that has failed often enough, if an experiment can be had.
 func (j *Judge) indict(now time.Time, d *dossier, inARow bool, spares func(nodes []string) bool) {
 	slot := int(d.Slot)
-	replaceable := spares([]string{d.Node})
+	replaceable := spares([]string{d.Node}) && !slices.Contains(j.loop.kept, d.Node)
 	for _, earlier := range j.sorted() { // a slot has one node evicted for each fault
 		same := earlier != d && earlier.Fault == d.Fault && j.heirOf(earlier) == d.Node
 		// With no other spare, a node that is proven bad would get the ranks back.

@@ -105,9 +105,14 @@ func (j *Judge) Verdicts() (news []Verdict) {
 	return news
 }
 
-// Launched takes in the nodes of a launch.
+// Launched takes in the nodes of a launch. A node that is still among them has had no experiment, so its failures are not forgiven.
 func (j *Judge) Launched(slots []string) {
 	j.slots = slices.Clone(slots)
+	for _, d := range j.sorted() {
+		if i := slices.Index(j.loop.tried, int(d.Slot)); i >= 0 && d.inLoop > 0 && IsEvicted(d.Blame) && j.keepsRanks(d.Node) {
+			j.loop.tried, j.loop.kept = slices.Delete(j.loop.tried, i, i+1), append(j.loop.kept, d.Node)
+		}
+	}
 	j.pace.restart()
 }
 

@@ -43,6 +43,15 @@ func Hang(slots []string, exams map[string]*pb.Exam) Failure {
 	return f
 }
 
+// Stall is Hang for a job that may only be computing, so it goes by stuck ranks and stalled files alone. It is nil if none stand out.
+func Stall(slots []string, exams map[string]*pb.Exam) *Failure {
+	f := Hang(slots, exams)
+	if len(f.Suspects) == 0 || exams[f.Suspects[0]].Stuck == 0 && !exams[f.Suspects[0]].FilesStalled {
+		return nil
+	}
+	return &f
+}
+
 // slowSign is how much longer than the median a node must take. Processors of one kind differ by about a tenth.
 const slowSign = 1.3
 

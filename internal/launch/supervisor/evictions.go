@@ -20,7 +20,8 @@ import (
 // court stands between the supervisor and the judge of its nodes.
 type court struct {
 	*blame.Judge
-	layout *layout // these three are the supervisor's
+	layout *layout // these four are the supervisor's
+	sizer  *sizer
 	seen   *Observation
 	out    *Decision
 
@@ -30,6 +31,7 @@ type court struct {
 	evicted  time.Time  // when a node last was
 	savedID  uint64     // the last save that the judge has heard of
 	exam     exam
+	vigil    vigil
 }
 
 // exam is the last that was asked for.
@@ -44,6 +46,7 @@ type exam struct {
 func (c *court) markEvicted() {
 	c.Expire(c.seen.Now)
 	cases := c.Cases()
+	c.layout.evicted = map[string]grade{}
 	if c.seen.Status = c.unmarked; c.seen.Status == nil || len(cases) == 0 {
 		return
 	}
@@ -58,13 +61,12 @@ func (c *court) markEvicted() {
 			n.Sick = b.Node + " is evicted, since " + b.Why
 		}
 		if c.IsHopeless(b.Node) {
-			n.Troubles += hopeless
+			c.layout.evicted[b.Node] = hopeless
+		} else if blame.IsEvicted(b) && b.Fault != pb.Blame_SLOW {
+			c.layout.evicted[b.Node] = suspect
 		}
 	}
 }
-
-// hopeless troubles put a node behind every other spare, and out of a job that can shrink.
-const hopeless = 1 << 16
 
 // announce tells of the judge's verdicts, and has them take effect.
 func (c *court) announce() {
@@ -103,15 +105,14 @@ func (c *court) mayEvict() bool {
 	return c.seen.Nodes != nil || c.layout.largest > 0 || len(c.layout.pool(facts.ByName(c.seen.Status))) > len(c.layout.slots)
 }
 
-// canReplace reports whether spares that are well could take the slots of all these nodes.
+// canReplace reports whether spares that have failed no launch would take the slots of all these nodes. An ensemble may find some.
 func (c *court) canReplace(names []string) bool {
-	nodes, wanted := facts.ByName(c.seen.Status), map[int]int{}
-	for _, name := range names {
-		wanted[c.layout.Components[name]]++
-	}
-	return c.seen.Nodes != nil || !slices.ContainsFunc(names, func(name string) bool {
-		return len(c.layout.sparesFor(name, nodes, false)) < wanted[c.layout.Components[name]]
-	})
+	return c.seen.Nodes != nil || c.sizer.wouldDrop(c.seen.Status, names, hopeless, terms{barred: suspect, sameSize: true})
+}
+
+// canOutrun is the same for nodes that are only slow.
+func (c *court) canOutrun(names []string) bool {
+	return c.seen.Nodes != nil || c.sizer.wouldDrop(c.seen.Status, names, ailing, terms{sameSize: true})
 }
 
 // awaitedEvictions returns the slots' nodes that have just been evicted, and for which an ensemble may yet find spares.
@@ -133,11 +134,13 @@ func (c *court) accuse(f blame.Failure, charged bool) (stuck bool) {
 	if c.exam.hang != "" {
 		f = blame.Hang(c.layout.slots, c.exams())
 		f.General = f.General || facts.StoreIsDown(c.seen.Status)
+	} else if !facts.StoreIsDown(c.seen.Status) {
+		f.Stall = c.vigil.stall
 	}
 	if f.General {
 		f.Suspects = nil
 	}
-	f.Charged, c.crashed = charged, true
+	f.Charged, c.crashed, c.vigil = charged, true, vigil{kept: c.exam.hang == ""}
 	c.Failed(c.seen.Now, f, func(nodes []string) bool { return !c.hidden && c.canReplace(nodes) })
 	c.announce()
 	return f.Fault == pb.Blame_HANG && len(f.Suspects) > 0 && !f.Doubtful
@@ -148,17 +151,27 @@ func (c *court) followPace(run *pb.RunStatus, progress bool, left, relaunch time
 	if c.exam.open && c.exam.hang == "" && c.examIsOver(waits.CalmEvery) {
 		c.exam.open = false
 		c.Examined(c.seen.Now, c.exams())
+		c.vigil.hear(c.layout.slots, c.exams())
 	}
 	if progress {
 		c.GotOn(c.seen.Now)
+		c.vigil = vigil{}
+	}
+	if c.vigil.begin(c.seen.Now, run, c.mayEvict() && !c.layout.watched); !c.exam.open && c.vigil.isDue(c.seen.Now, c.exam.asked) {
+		c.askExam("")
 	}
 	if newest := facts.Newest(c.seen.Status); newest != nil && newest.Id == run.GetLastId() && newest.Id != c.savedID && c.mayEvict() {
 		save := blame.Save{Step: newest.Step, Taken: time.UnixMilli(newest.TakenUnixMs), Left: left, Relaunch: relaunch}
-		if c.savedID = newest.Id; c.Saved(c.seen.Now, save, c.canReplace) && !c.exam.open {
+		if c.savedID = newest.Id; c.Saved(c.seen.Now, save, c.canOutrun) && !c.exam.open {
 			c.askExam("")
 		}
 	}
 	c.announce()
+}
+
+// isCalm reports whether no exam needs a poll for a while.
+func (c *court) isCalm(while time.Duration) bool {
+	return c.exam.hang == "" && !c.vigil.isDue(c.seen.Now.Add(while), c.exam.asked)
 }
 
 func (c *court) askExam(hang string) {
@@ -186,6 +199,7 @@ func (c *court) examIsOver(poll time.Duration) bool {
 func (c *court) launch(p *Plan) {
 	p.Suspicious, c.exam = c.crashed && c.mayEvict(), exam{serial: c.exam.serial}
 	c.hidden = c.layout.watched && p.Renew && !p.LastTry
+	c.vigil = vigil{kept: c.vigil.kept}
 	c.Launched(c.layout.slots)
 }
 

@@ -22,12 +22,13 @@ var wardSeeds = flag.Int("seeds", 25, "how many jobs meet each kind of trouble")
 
 // illness is what is wrong with a job or its machine. Each function may be nil.
 type illness struct {
-	crashes func(w *ward, slot int) bool    // in this step
-	hangs   func(w *ward, slot int) bool    // likewise, in uninterruptible sleep
-	slow    func(w *ward, slot int) float64 // by this factor, which an exam shows
-	work    func(w *ward, slot int) float64 // and by this one, which it does not
-	stopped bool                            // the ranks that hang are stopped
-	stalled func(w *ward) bool              // the shared file system is, and the agents find that
+	crashes  func(w *ward, slot int) bool    // in this step
+	hangs    func(w *ward, slot int) bool    // likewise, in uninterruptible sleep
+	slow     func(w *ward, slot int) float64 // by this factor, which an exam shows
+	work     func(w *ward, slot int) float64 // and by this one, which it does not
+	stopped  bool                            // the ranks that hang are stopped
+	stalled  func(w *ward) bool              // the shared file system is, and the agents find that
+	timesOut func(w *ward) int               // the slot that aborts once the job has hung for a minute
 }
 
 // ward plays a coupled job with steps of 15 s under a real supervisor, for a day.
@@ -42,6 +43,9 @@ type ward struct {
 	hung   bool
 	plan   *Plan
 	result *Result
+
+	member             []string // its nodes, if it is in an ensemble that has no others
+	inVain, mostInVain int      // launches in a row on the same nodes, with no save
 
 	launches int
 	events   []Event
@@ -63,7 +67,7 @@ func newWard(seed, spares int, stored []*pb.Blame) *ward {
 func (w *ward) age() time.Duration { return w.now.Sub(start) }
 
 func (w *ward) look(e *Exit) {
-	d := w.s.Decide(Observation{Now: w.now, Exit: e, Status: healthtest.Marked(proto.CloneOf(w.state))})
+	d := w.s.Decide(Observation{Now: w.now, Exit: e, Nodes: w.member, Status: healthtest.Marked(proto.CloneOf(w.state))})
 	w.events, w.result = append(w.events, d.Events...), cmp.Or(w.result, d.Result)
 	if d.Kill {
 		w.end()
@@ -71,6 +75,10 @@ func (w *ward) look(e *Exit) {
 	if d.Launch == nil {
 		return
 	}
+	if w.inVain++; !slices.Equal(w.slots, w.s.layout.slots) {
+		w.inVain = 1
+	}
+	w.mostInVain = max(w.mostInVain, w.inVain)
 	w.plan, w.slots, w.hung, w.step = d.Launch, slices.Clone(w.s.layout.slots), false, 0
 	w.launches, w.now = w.launches+1, w.now.Add(wardSetUp)
 	w.state.Run = &pb.RunStatus{Id: d.Launch.Run, Size: uint32(len(w.slots)), Connected: uint32(len(w.slots))}
@@ -161,7 +169,7 @@ func (w *ward) compute() {
 	all := w.state.Checkpoints
 	id := facts.LastID(w.state) + 1
 	w.state.Checkpoints = append(all[max(0, len(all)-1):], &pb.CheckpointInfo{Id: id, Step: w.step, State: pb.StateSaved, TakenUnixMs: w.now.UnixMilli()})
-	w.state.Run.LastId = id
+	w.state.Run.LastId, w.inVain = id, 0
 	w.look(nil)
 	if w.plan != nil && w.s.court.exam.open {
 		w.answerExam()
@@ -175,6 +183,17 @@ func (w *ward) run(t illness, length time.Duration) *ward {
 		case w.plan == nil:
 			w.now = w.now.Add(time.Second)
 			w.look(nil)
+		case w.timesOut != nil && len(w.those(w.hangs)) > 0:
+			w.hung = true
+			for range 12 {
+				w.now = w.now.Add(5 * time.Second)
+				if w.look(nil); w.plan != nil && w.s.court.exam.open {
+					w.answerExam()
+				}
+			}
+			if w.plan != nil {
+				w.crash(w.timesOut(w))
+			}
 		case w.hung || len(w.those(w.hangs)) > 0:
 			w.hung, w.now = true, w.now.Add(2*time.Minute)
 			for _, n := range w.working() {
@@ -514,4 +533,72 @@ func TestARunThatGivesUpLeavesNoStrikeForTheNext(t *testing.T) {
 		require.Equal(t, 1, w.launches, w.events)
 		stored = w.s.History().Blames
 	}
+}
+
+func TestASlowSpareTakesThePlaceOfANodeThatCrashes(t *testing.T) {
+	for _, sizes := range []bool{false, true} {
+		w := newWard(0, 1, nil)
+		if sizes {
+			w.declareSizes(t)
+		}
+		slow := by(2, on("n2", 0))
+		require.NotContains(t, w.run(illness{slow: slow}, 3*time.Hour).slots, "n2")
+		w.run(illness{slow: slow, crashes: on("n1", 0)}, 6*time.Hour).wantOnlyBlamed(t, 3, "n1", "n2")
+		require.NotContains(t, w.slots, "n1")
+	}
+}
+
+// Whatever is wrong with which nodes, a job that does not get on is launched only a few times on the same ones.
+func TestACrashIsForgivenOnlyIfTheNextLaunchHasOtherNodes(t *testing.T) {
+	for seed := range 8 * *wardSeeds {
+		w := newWard(seed, seed%3, nil)
+		switch seed / 3 % 3 {
+		case 1:
+			w.declareSizes(t)
+		case 2:
+			for _, n := range w.state.Nodes {
+				w.member = append(w.member, n.Hello.Name)
+			}
+		}
+		var ill illness
+		for stage := 0; stage < 4 && w.result == nil; stage++ {
+			node, earlier := on(w.slots[w.IntN(len(w.slots))], 0), ill
+			switch w.IntN(3) {
+			case 0:
+				ill.slow = by(2, node)
+			case 1:
+				ill.hangs = node
+			default:
+				ill.crashes = func(w *ward, slot int) bool {
+					return node(w, slot) || earlier.crashes != nil && earlier.crashes(w, slot)
+				}
+			}
+			w.run(ill, w.age()+4*time.Hour)
+		}
+		require.LessOrEqual(t, w.mostInVain, maxFailures+1, "seed %d: %v", seed, w.events)
+	}
+}
+
+func TestANodeOnWhichTheOthersTimeOutIsEvicted(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, from time.Duration) {
+		bad, waiter, anyRank := w.slots[slot], (slot+1)%len(w.slots), w.IntN(2) == 0
+		first := func(w *ward) int {
+			if anyRank {
+				return (slot + 1 + w.IntN(len(w.slots)-1)) % len(w.slots)
+			}
+			return waiter
+		}
+		w.run(illness{hangs: on(bad, from), stopped: w.IntN(2) == 0, timesOut: first}, 9*time.Hour)
+		require.Nil(t, w.result)
+		require.NotContains(t, w.slots, bad)
+		require.Equal(t, []string{bad}, w.evicted())
+	})
+}
+
+func TestARankThatReadsItsInputDoesNotHideANodeThatCrashes(t *testing.T) {
+	forSeeds(t, func(t *testing.T, w *ward, slot int, _ time.Duration) {
+		bad, reader := w.slots[slot], (slot+1)%len(w.slots)
+		reads := func(w *ward, s int) bool { return s == reader && slices.Contains(w.slots, bad) }
+		w.run(illness{}, time.Hour).run(illness{hangs: reads, timesOut: func(*ward) int { return slot }}, 4*time.Hour).wantOnlyBlamed(t, 2, bad)
+	})
 }

@@ -171,7 +171,7 @@ func (s *supervisor) fail(cause string, crash bool) {
 		s.pulse.longest = s.pulse.unhung
 	}
 	// A job shrinks only for a node that it cannot get past.
-	if crash && !progress && s.court.Stranded() != "" && s.sizer.couldDoWithout(s.Status) {
+	if crash && !progress && s.court.Stranded() != "" && s.sizer.sizes != nil && s.sizer.wouldDrop(s.Status, []string{s.court.Stranded()}, hopeless, terms{}) {
 		s.court.ShrinkFor(s.crashes-s.court.Forgiven() >= s.MaxFailures)
 		s.court.announce()
 	}
@@ -187,14 +187,14 @@ func (s *supervisor) fail(cause string, crash bool) {
 	}
 	loop := fmt.Sprintf("the job failed %s in a row %s", health.Count(max(s.failures, s.repeats), "time"), since)
 	// The next allocation makes a bad node a spare. A job that has got nowhere here gets that chance once, lest it go round the queue for ever.
-	node := s.court.Stranded()
+	node, hadSpares := s.court.Stranded(), s.Spares > 0 || s.Nodes != nil
 	worthAnother := facts.Progressed(s.first, s.last) || facts.Newest(s.last) != nil && !s.court.IsOnTrial(node)
-	if node != "" && s.Spares > 0 && worthAnother {
+	if node != "" && hadSpares && worthAnother {
 		s.court.EvictStranded()
 		s.court.announce()
 		s.end(Result{Outcome: Stopped, Starved: true, Requeue: true, Reason: fmt.Sprintf("%s, beginning on %s, for which no spare is left", loop, node)})
 		return
-	} else if node != "" && s.Spares > 0 {
+	} else if node != "" && hadSpares {
 		cause += fmt.Sprintf(". The failures began on %s, which no spare could replace", node)
 	}
 	s.court.Abandon()

@@ -37,7 +37,7 @@ func (s *supervisor) forgo() {
 		// They have had their one wait.
 		dead = slices.DeleteFunc(dead, func(name string) bool { return nodes[name].DownForMs < s.Status.Settings.GetRestoreWaitMs() })
 	}
-	if len(dead) == 0 || len(down) > 0 && len(down) > len(l.sparesFor(down[0], nodes, false)) ||
+	if len(dead) == 0 || len(down) > 0 && len(down) > len(l.sparesFor(down[0], l.sparesBetter(ailing, nodes, terms{}))) ||
 		slices.ContainsFunc(down, func(name string) bool { return !l.dead(nodes[name]) }) {
 		return
 	}

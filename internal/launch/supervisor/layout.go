@@ -29,6 +29,7 @@ type layout struct {
 	incarnations map[string]uint64 // of the slots' agents, at the last launch
 	removed      []string          // by the scheduler
 	used         map[string]bool   // by any launch
+	evicted      map[string]grade  // by the judge
 	occupied     bool              // the slots have a job that runs
 
 	wakingUntil time.Time // after the whole job was suspended

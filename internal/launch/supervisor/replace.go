@@ -17,41 +17,21 @@ import (
 // swap is a spare that joins the job, for a node that leaves it.
 type swap struct{ gone, spare string }
 
-// sparesFor returns the live nodes that could take one's slot, and that are sick, or that are not.
-func (l *layout) sparesFor(node string, nodes map[string]*pb.NodeStatus, sick bool) []string {
-	taken := make(map[string]bool, len(l.slots))
-	for _, name := range l.slots {
-		taken[name] = true
+// replace gives slots to better spares, as far as those last, and the worst nodes' first. It also returns every node that has a new slot.
+func (l *layout) replace(status *pb.Status, t terms) (swaps []swap, moved []string) {
+	nodes, before := facts.ByName(status), slices.Clone(l.slots)
+	if groups := l.unfitGroups(nodes, t); len(groups) > 0 {
+		spares, order, slotOf := l.sparesBetter(gone, nodes, t), topology.Positions(l.pool(nodes)), topology.Positions(before)
+		for _, group := range groups {
+			worse := l.grade(group[0], nodes[group[0]], t)
+			better := slices.DeleteFunc(slices.Clone(spares), func(name string) bool { return l.grade(name, nodes[name], t) >= worse })
+			for _, taken := range l.match(group, better, nodes, order, t) {
+				l.slots[slotOf[taken.gone]], swaps = taken.spare, append(swaps, taken)
+				spares = slices.DeleteFunc(spares, func(name string) bool { return name == taken.spare })
+			}
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(l.pool(nodes)), func(name string) bool {
-		return taken[name] || !nodes[name].GetUp() || (nodes[name].Sick != "") != sick || l.Components[name] != l.Components[node]
-	})
-}
-
-// replace gives the slots of dead and sick nodes to spares, as far as they last. It also returns every node that has a new slot.
-func (l *layout) replace(status *pb.Status, ranksMustStay bool) (swaps []swap, moved []string) {
-	nodes := facts.ByName(status)
-	before, curable := slices.Clone(l.slots), l.curable(nodes)
-	for slot, name := range l.slots {
-		gone := l.dead(nodes[name])
-		if !gone && !slices.Contains(curable, name) {
-			continue
-		}
-		spares := l.sparesFor(name, nodes, false)
-		if len(spares) == 0 && gone {
-			spares = l.sparesFor(name, nodes, true)
-		}
-		if len(spares) == 0 {
-			continue
-		}
-		if spares = fittest(nodes, spares); l.Ordered {
-			l.slots[slot] = nearestSpare(nodes, name, spares, topology.Positions(l.pool(nodes)))
-		} else {
-			l.slots[slot] = pickSpare(nodes, name, spares)
-		}
-		swaps = append(swaps, swap{name, l.slots[slot]})
-	}
-	if !ranksMustStay {
+	if !t.ranksMustStay {
 		l.sortParts(l.pool(nodes))
 	}
 	for slot, name := range l.slots {
@@ -60,6 +40,29 @@ func (l *layout) replace(status *pb.Status, ranksMustStay bool) (swaps []swap, m
 		}
 	}
 	return swaps, moved
+}
+
+// match finds a spare for each node of a group, or for none. The best come first in spares.
+func (l *layout) match(group, spares []string, nodes map[string]*pb.NodeStatus, order map[string]int, t terms) (swaps []swap) {
+	if len(spares) < len(group) {
+		return nil
+	}
+	for _, name := range group {
+		best := l.sparesFor(name, spares)
+		if len(best) == 0 {
+			return nil
+		}
+		first := l.grade(best[0], nodes[best[0]], t)
+		best = fittest(nodes, slices.DeleteFunc(best, func(spare string) bool { return l.grade(spare, nodes[spare], t) > first }))
+		var spare string
+		if l.Ordered {
+			spare = nearestSpare(nodes, name, best, order)
+		} else {
+			spare = pickSpare(nodes, name, best)
+		}
+		swaps, spares = append(swaps, swap{name, spare}), slices.DeleteFunc(spares, func(name string) bool { return name == spare })
+	}
+	return swaps
 }
 
 // sortParts trades nodes until each part's all come before the next part's, within a

@@ -31,13 +31,13 @@ func kill(n *pb.NodeStatus) { n.Up, n.DownForMs = false, 60_000 }
 func TestInOrderTheNearestSpareWithADiskComes(t *testing.T) {
 	l, status := orderedLayout(t, 10, 0, 4, 9)
 	kill(status.Nodes[6])
-	swaps, moved := l.replace(status, false)
+	swaps, moved := l.replace(status, terms{})
 	require.Equal(t, []swap{{"n6", "n4"}}, swaps)
 	require.Equal(t, []string{"n4", "n5"}, moved)
 
 	status.Nodes[9].Hello.Diskless = true
 	kill(status.Nodes[8])
-	swaps, _ = l.replace(status, false)
+	swaps, _ = l.replace(status, terms{})
 	require.Equal(t, []swap{{"n8", "n0"}}, swaps)
 	require.Equal(t, []string{"n0", "n1", "n2", "n3", "n4", "n5", "n7"}, l.slots)
 }
@@ -58,7 +58,7 @@ func TestAfterAnyLossesTheNodesAreInOrderAndAllWithNewRanksAreNamed(t *testing.T
 				kill(status.Nodes[i])
 			}
 			before := slices.Clone(l.slots)
-			_, moved := l.replace(status, false)
+			_, moved := l.replace(status, terms{})
 			require.Equal(t, max(0, dead-l.spares), len(l.down(status)))
 			for slot, name := range l.slots {
 				require.True(t, slot == 0 || order[l.slots[slot-1]] < order[name], l.slots)

@@ -8,58 +8,34 @@ import (
 	"halyard.example/kedge/internal/launch/facts"
 )
 
-// sickGroups returns the slots' nodes that the leader calls sick. Those of a sick domain are one group, and go together or not at all.
-func (l *layout) sickGroups(nodes map[string]*pb.NodeStatus) (groups [][]string) {
-	ofDomain := map[string]int{}
-	for _, name := range l.filter(func(name string) bool { return nodes[name].GetSick() != "" }) {
-		n := nodes[name]
-		if i, known := ofDomain[n.Hello.GetDomain()]; known && n.SickDomain {
+// unfitGroups returns the slots' nodes that are not well, the worst first. Those of a sick domain are one group, which goes
+// together or not at all. To replace a part of it would cost a relaunch, and leave the job as slow as it was.
+func (l *layout) unfitGroups(nodes map[string]*pb.NodeStatus, t terms) (groups [][]string) {
+	ofDomain, gradeOf := map[string]int{}, func(name string) grade { return l.grade(name, nodes[name], t) }
+	for _, name := range l.filter(func(name string) bool { return gradeOf(name) != well }) {
+		domain := nodes[name].GetHello().GetDomain()
+		shared := gradeOf(name) == ailing && nodes[name].SickDomain
+		if i, known := ofDomain[domain]; known && shared {
 			groups[i] = append(groups[i], name)
-		} else {
-			ofDomain[n.Hello.GetDomain()], groups = len(groups), append(groups, []string{name})
+		} else if groups = append(groups, []string{name}); shared {
+			ofDomain[domain] = len(groups) - 1
 		}
 	}
+	slices.SortStableFunc(groups, func(a, b []string) int { return int(gradeOf(b[0]) - gradeOf(a[0])) })
 	return groups
 }
 
-// curable returns the sick nodes for which there are spares that are well, once the dead have had theirs.
-// To replace a part of a sick domain would cost a relaunch, and leave the job as slow as it was.
-func (l *layout) curable(nodes map[string]*pb.NodeStatus) (names []string) {
-	groups := l.sickGroups(nodes)
-	if len(groups) == 0 {
-		return nil
+// sickness says what a relaunch would cure, if anything. Only a spare that is well is worth one.
+func (z *sizer) sickness(status *pb.Status) string {
+	if !slices.ContainsFunc(status.Nodes, func(n *pb.NodeStatus) bool { return n.Sick != "" }) {
+		return ""
 	}
-	free := map[int]int{} // by component
-	for _, name := range l.slots {
-		if _, known := free[l.Components[name]]; !known {
-			free[l.Components[name]] = len(l.sparesFor(name, nodes, false))
-		}
-		if l.dead(nodes[name]) {
-			free[l.Components[name]]--
-		}
-	}
-	for _, group := range groups {
-		group = slices.DeleteFunc(group, func(name string) bool { return l.dead(nodes[name]) })
-		take := func(count int) {
-			for _, name := range group {
-				free[l.Components[name]] -= count
-			}
-		}
-		if take(1); slices.ContainsFunc(group, func(name string) bool { return free[l.Components[name]] < 0 }) {
-			take(-1)
-		} else {
-			names = append(names, group...)
-		}
-	}
-	return names
-}
-
-// sickness says what a relaunch would cure, if anything.
-func (l *layout) sickness(status *pb.Status) string {
 	nodes := facts.ByName(status)
 	var reasons []string
-	for _, name := range l.curable(nodes) {
-		reasons = append(reasons, nodes[name].Sick)
+	for _, swap := range z.next(status, terms{barred: ailing, sameSize: true}).swaps {
+		if why := nodes[swap.gone].GetSick(); why != "" {
+			reasons = append(reasons, why)
+		}
 	}
 	return strings.Join(slices.Compact(reasons), ", and ")
 }
@@ -77,8 +53,11 @@ func fittest(nodes map[string]*pb.NodeStatus, spares []string) []string {
 func (s *supervisor) narrateSickness() {
 	nodes, told := facts.ByName(s.Status), s.narrator.sick
 	s.narrator.sick = nil
-	for _, group := range s.layout.sickGroups(nodes) {
-		why := nodes[group[0]].Sick
+	for _, group := range s.layout.unfitGroups(nodes, terms{}) {
+		why := nodes[group[0]].GetSick()
+		if why == "" {
+			continue
+		}
 		if s.narrator.sick = append(s.narrator.sick, why); !slices.Contains(told, why) {
 			s.say("saving", "%s; the job goes on with %s, as too few spares are well", why, facts.List(group))
 		}

@@ -22,7 +22,7 @@ func TestASickRackIsReplacedWholeInOneRelaunch(t *testing.T) {
 	w.sickenRack("r0")
 	w.down(1)
 	w.pass(time.Minute)
-	w.wantOn("n4 n5 n2 n3")
+	w.wantOn("n5 n4 n2 n3")
 	require.Equal(t, 1, w.kills)
 	require.Contains(t, w.log, "r0 loses packets")
 }

@@ -59,42 +59,19 @@ func (z *sizer) largest(nodes int, status *pb.Status) int {
 	return 0
 }
 
-// usable returns the nodes that could have ranks: first those that do, and then the spares, the best first.
-// A node that has only just gone down may yet return, so it counts if it has ranks.
-func (z *sizer) usable(status *pb.Status, wait time.Duration) []string {
-	l, nodes := z.layout, facts.ByName(status)
-	names := l.filter(func(name string) bool {
-		n := nodes[name]
-		return n.GetTroubles() < hopeless && (!l.dead(n) || n != nil && !n.Up && !slices.Contains(l.removed, name) && n.DownForMs < wait.Milliseconds())
-	})
-	spares := slices.Concat(l.sparesFor(l.slots[0], nodes, false), l.sparesFor(l.slots[0], nodes, true))
-	return append(names, slices.DeleteFunc(spares, func(name string) bool { return nodes[name].Troubles >= hopeless })...)
-}
-
-// couldDoWithout reports whether some size would fit if the job lost one more node.
-func (z *sizer) couldDoWithout(status *pb.Status) bool {
-	return z.sizes != nil && status != nil && z.largest(len(z.usable(status, 0))-1, status) != 0
-}
-
-// resize divides the ranks anew if another size is due, and reports whether it has.
-func (z *sizer) resize(status *pb.Status, nodeWait time.Duration, out *Decision) bool {
-	if z.sizes == nil {
-		return false
-	}
-	l, usable := z.layout, z.usable(status, min(waits.ShrinkWait, nodeWait/2))
-	size := z.largest(len(usable), status)
+// resize divides l's ranks anew if another size is due. It returns how many nodes could have ranks.
+// A node that has only just gone down may yet return, so it counts if it has ranks, and the size waits for it.
+func (z *sizer) resize(l *layout, status *pb.Status, t terms) int {
 	nodes := facts.ByName(status)
+	usable := append(l.filter(func(name string) bool {
+		n := nodes[name]
+		mayReturn := n != nil && !n.Up && !slices.Contains(l.removed, name) && n.DownForMs < t.returnWait.Milliseconds()
+		return l.grade(name, n, t) < hopeless || mayReturn && l.evicted[name] < hopeless
+	}), l.sparesBetter(hopeless, nodes, t)...)
+	size := z.largest(len(usable), status)
 	unsettled := slices.ContainsFunc(usable, func(name string) bool { return !nodes[name].Up })
 	if size == 0 || size == l.Ranks || unsettled {
-		return false
-	}
-	switch {
-	case size > l.Ranks:
-		out.say("resize", "growing from %d ranks to %d", l.Ranks, size)
-	case status.BoundSize != 0:
-		out.say("resize", "going on with %d ranks, since the checkpoint fits no other number", size)
-	default:
-		out.say("resize", "going on with %d ranks in place of %d, the largest size that %d nodes can have", size, l.Ranks, len(usable))
+		return len(usable)
 	}
 	order := topology.Positions(l.pool(nodes))
 	l.slots = slices.SortedFunc(slices.Values(usable[:z.nodesFor(size)]), func(a, b string) int { return order[a] - order[b] })
@@ -102,7 +79,7 @@ func (z *sizer) resize(status *pb.Status, nodeWait time.Duration, out *Decision)
 	if size == z.full.Ranks {
 		l.Counts = z.full.Counts
 	}
-	return true
+	return len(usable)
 }
 
 // growth returns why a running job should be launched again with more ranks, if it should. left is as in blame.Save.
@@ -111,8 +88,7 @@ func (z *sizer) growth(now time.Time, status *pb.Status, left, relaunch time.Dur
 	if z.sizes == nil || l.Ranks == z.sizes[0] {
 		return ""
 	}
-	well := len(l.slots) + len(l.sparesFor(l.slots[0], facts.ByName(status), false))
-	size := z.largest(well, status)
+	size := z.next(status, terms{barred: ailing}).Ranks
 	if size <= l.Ranks {
 		z.roomFor = time.Time{}
 		return ""

@@ -86,7 +86,7 @@ func newSupervisor(c Config, shape Shape, name string, now time.Time) *superviso
 		pulse:    pulse{hangAfter: c.HangAfter, inherited: c.Rhythm, toTheEnd: shape.Direct && c.HangAfter > 0},
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.Watched, sameNodes: c.SameNodes, keeping: c.Keeping != nil},
 	}
-	s.court = court{Judge: blame.New(c.Blames, now), layout: &s.layout, seen: &s.Observation, out: &s.out}
+	s.court = court{Judge: blame.New(c.Blames, now), layout: &s.layout, sizer: &s.sizer, seen: &s.Observation, out: &s.out}
 	if s.sizer = (sizer{layout: &s.layout, declared: c.Sizes}); len(c.Sizes) > 0 {
 		s.layout.largest = slices.Max(c.Sizes)
 	}
@@ -176,7 +176,7 @@ func (s *supervisor) History() History {
 func (s *supervisor) Calm(while time.Duration) bool {
 	run := s.run()
 	return s.phase == running && run != nil && s.Status.Waiting == "" && run.Connected == run.Size && len(s.layout.down(s.Status)) == 0 &&
-		s.pulse.died.IsZero() && s.Suspended == 0 && s.court.exam.hang == "" && s.stop.reason == "" && !s.stop.overtime(s.Now) && !s.stop.due(s.Now.Add(while), s.pulse.longest) &&
+		s.pulse.died.IsZero() && s.Suspended == 0 && s.court.isCalm(while) && s.stop.reason == "" && !s.stop.overtime(s.Now) && !s.stop.due(s.Now.Add(while), s.pulse.longest) &&
 		(s.HangAfter == 0 || s.Now.Add(while).Sub(s.pulse.heard) < s.HangAfter)
 }
 
@@ -275,7 +275,7 @@ func (s *supervisor) check(run *pb.RunStatus) {
 		}
 	} else if overtaken(s, run) {
 		takeNewer(s, run.Newer)
-	} else if sickness := s.layout.sickness(s.Status); sickness != "" && !s.pulse.left {
+	} else if sickness := s.sizer.sickness(s.Status); sickness != "" && !s.pulse.left {
 		s.out.Kill = true
 		s.fail(sickness, false)
 	} else if why := s.sizer.growth(s.Now, s.Status, s.stop.left(s.Now), s.startUp.cost()); why != "" && facts.Progressed(s.before, s.Status) && !s.pulse.left {
@@ -350,17 +350,7 @@ func (s *supervisor) fill() string {
 		s.court.recallEvictions()
 	}
 	s.mourn()
-	if s.sizer.resize(s.Status, s.NodeWait, &s.out) {
-		s.ahead.welcome(s.layout.slots...)
-	}
-	swaps, moved := s.layout.replace(s.Status, s.RanksMustStay)
-	for _, swap := range swaps {
-		s.say("spare", "%s takes the place of %s", swap.spare, swap.gone)
-	}
-	if len(moved) > len(swaps) {
-		s.say("spare", "the nodes must stay in order, so ranks move to %s", facts.List(moved))
-	}
-	s.ahead.welcome(moved...)
+	s.ahead.welcome(s.sizer.settle(s.Status, terms{returnWait: min(waits.ShrinkWait, s.NodeWait/2), ranksMustStay: s.RanksMustStay}, &s.out)...)
 	if down := s.layout.down(s.Status); len(down) > 0 && s.Nodes != nil {
 		return facts.List(down) + " to return, or a spare of the ensemble"
 	} else if len(down) > 0 {
