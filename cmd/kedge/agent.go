@@ -20,7 +20,7 @@ import (
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/briefing"
-	"halyard.example/kedge/internal/run"
+	"halyard.example/kedge/internal/run/windup"
 )
 
 // intervalFlag is a duration, or auto for 0.
@@ -44,7 +44,7 @@ func (f *intervalFlag) Set(text string) error {
 
 func init() {
 	c, surveyed, seat := agent.Defaults(), false, ""
-	var tethered run.TetheredAgent
+	var tethered windup.TetheredAgent
 	cmd := &cobra.Command{
 		Use:   "agent --store PATH_OR_URL",
 		Short: "Run this node's agent",
@@ -81,7 +81,7 @@ from --topology, or from Slurm's topology.`,
 				asked, stop := signal.NotifyContext(ctx, syscall.SIGTERM)
 				defer stop()
 				context.AfterFunc(asked, func() {
-					run.AwaitIdle(ctx, c.Store, c.Allocation)
+					windup.AwaitIdle(ctx, c.Store, c.Allocation)
 					end()
 				})
 			}

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/adapt/plainfiles"
-	"halyard.example/kedge/internal/run"
+	"halyard.example/kedge/internal/run/script"
 )
 
 // `kedge files save` starts this on each spare.
@@ -21,7 +21,7 @@ func init() {
 		Run: func(_ *cobra.Command, args []string) {
 			_, unshared := os.Lstat(args[1])
 			if path := plainfiles.Unsaved(args[0], ranks, unshared == nil, time.Unix(0, began)); path != "" {
-				fmt.Printf("%s%q\n", run.SpareAnswer, path)
+				fmt.Printf("%s%q\n", script.SpareAnswer, path)
 			}
 		},
 	}
@@ -32,7 +32,7 @@ func init() {
 
 // unlessOnSpares returns a process of a save. The first is refused if the launch has written a rank's files on a spare.
 func unlessOnSpares(ctx context.Context, p plainfiles.Process, dir string) (plainfiles.Process, error) {
-	spares, has := run.FindSpares()
+	spares, has := script.FindSpares()
 	if !has || p.Index != 0 {
 		return p, nil
 	}

@@ -9,7 +9,7 @@ import (
 
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/node/agent"
-	"halyard.example/kedge/internal/run"
+	"halyard.example/kedge/internal/run/guard"
 )
 
 // `kedge run` starts this on other nodes of its Slurm job.
@@ -22,7 +22,7 @@ func init() {
 			signal.Notify(signals, agent.Endings...)
 			return slurm.Guard(context.WithoutCancel(cmd.Context()), args[0], retried, cmd.InOrStdin(), signals, func(ctx context.Context) {
 				if args[1] != "" {
-					run.DrainGuarded(ctx, args[1], args[2])
+					guard.Drain(ctx, args[1], args[2])
 				}
 			})
 		},

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/run"
+	"halyard.example/kedge/internal/run/script"
 )
 
 func init() {
@@ -19,7 +19,7 @@ Outside kedge run, it is run as it is.`,
   kedge launch -- mpirun -n 48 ./ocean : -n 16 ./ice
   kedge launch --helper -- srun -n 1 ./monitor &`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error { return run.Step(args, helper) },
+		RunE: func(_ *cobra.Command, args []string) error { return script.Step(args, helper) },
 	}
 	cmd.Flags().BoolVar(&helper, "helper", false, "this is not the model, so a signal to its Slurm step does not mean that the job was stopped")
 	cmd.Flags().SetInterspersed(false)

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/launch/process"
-	"halyard.example/kedge/internal/run"
 )
 
 // With these, no process of a launch outlives `kedge run`: a tether runs each rank that a
@@ -18,7 +17,7 @@ func init() {
 		Use: "tether COMMAND...", Hidden: true, Args: cobra.MinimumNArgs(1), DisableFlagParsing: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
-			ctx, cancel := run.WhileAgentLives(ctx, os.Getenv("KEDGE_SOCKET"))
+			ctx, cancel := process.WhileAgentLives(ctx, os.Getenv("KEDGE_SOCKET"))
 			status, err := process.Tether(ctx, args, os.Stdin)
 			cancel()
 			if stop(); status != 0 {

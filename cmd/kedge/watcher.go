@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/adapt/watched"
-	"halyard.example/kedge/internal/run"
+	"halyard.example/kedge/internal/launch/process"
 )
 
 // `kedge run --watch` starts this on each working node.
@@ -20,7 +20,7 @@ func init() {
 			runtime.GOMAXPROCS(4)
 			debug.SetGCPercent(800)
 			if len(args) > 1 { // in Slurm, an heir waits for the old job's end instead
-				go run.EndWithAgent(cmd.Context(), args[1], os.Getenv("KEDGE_RUN"))
+				go process.EndWithAgent(cmd.Context(), args[1], os.Getenv("KEDGE_RUN"))
 			}
 			watched.Serve(cmd.Context(), args[0], os.Stdin, os.Stdout)
 		},

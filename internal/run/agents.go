@@ -19,6 +19,7 @@ import (
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/windup"
 )
 
 // agentStarter prepares the commands that run argv as the agent of each host.
@@ -35,7 +36,7 @@ func (c *Config) shellAgents(hosts, argv []string) ([]tethered, error) {
 		if err != nil {
 			return nil, err
 		}
-		commands = append(commands, tethered{Cmd: cmd, rope: beatOn(rope), hosts: []string{host}})
+		commands = append(commands, tethered{Cmd: cmd, rope: windup.BeatOn(rope), hosts: []string{host}})
 	}
 	return commands, nil
 }

@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -71,7 +72,7 @@ func isServed(ctx context.Context, location string, needed bool) bool {
 
 func knockAtVoters(ctx context.Context, location string) operator.Voters {
 	voters := operator.Unknown
-	_ = withStore(ctx, location, waits.AskTimeout, func(ctx context.Context, st store.Store) error { // a new agent reports a store that fails
+	_ = reach.WithStore(ctx, location, waits.AskTimeout, func(ctx context.Context, st store.Store) error { // a new agent reports a store that fails
 		voters = operator.Knock(ctx, st)
 		return nil
 	})

@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -25,7 +26,7 @@ func (c *Config) postAside(ctx context.Context, state, reason string) {
 // withJobsStore does nothing for an errand. An error has nowhere to go, since the job's log has the cause already.
 func (c *Config) withJobsStore(ctx context.Context, work func(context.Context, store.Store) error) {
 	if location, _ := jobsStore(c); location != "" && !c.isErrand() {
-		_ = withStore(ctx, location, waits.PostTimeout, work)
+		_ = reach.WithStore(ctx, location, waits.PostTimeout, work)
 	}
 }
 
@@ -101,7 +102,7 @@ func watchCredentials(ctx context.Context, location string, emit func(Event)) {
 	var told string
 	for rpc.Sleep(ctx, tick.Until(lookAtCredentialsEvery)) {
 		var barred error
-		_ = withStore(ctx, location, waits.PostTimeout, func(ctx context.Context, st store.Store) error { // it is tried again
+		_ = reach.WithStore(ctx, location, waits.PostTimeout, func(ctx context.Context, st store.Store) error { // it is tried again
 			barred = creds.BarsStart(ctx, st)
 			return nil
 		})

@@ -1,15 +1,10 @@
 package run
 
 import (
-	"os"
-	"path/filepath"
-
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/run/script"
 )
-
-// A launcher with too many ranks to list leaves these files in the scratch directory.
-const dealtInBlocks, dealtUnevenly = "dealt-in-blocks", "dealt-unevenly"
 
 var (
 	errOutputsWouldStay = errcode.New(errcode.Unsafe, "in a job of over %d ranks, a spare moves the ranks of other nodes too, "+
@@ -19,23 +14,13 @@ var (
 		"or write the files to storage that the nodes share", mpi.MaxListed)
 )
 
-func noteDealing(scratch string, d mpi.Dealing) error {
-	if d == mpi.ByList {
-		return nil
-	}
-	if err := os.WriteFile(filepath.Join(scratch, dealtInBlocks), nil, 0o600); err != nil || d == mpi.EvenBlocks {
-		return err
-	}
-	return os.WriteFile(filepath.Join(scratch, dealtUnevenly), nil, 0o600)
-}
-
 // admitBlocks refuses a large watched job whose ranks could be parted from files on their nodes.
 func (s *site) admitBlocks(filesOnNodes bool) error {
 	hasSpares := s.Spares > 0 || s.reserve != nil
 	switch {
-	case hasSpares && s.localOutputs.Load() && hasNote(s.scratch, dealtInBlocks):
+	case hasSpares && s.localOutputs.Load() && script.HasNote(s.scratch, script.DealtInBlocks):
 		return errOutputsWouldStay
-	case filesOnNodes && hasNote(s.scratch, dealtUnevenly):
+	case filesOnNodes && script.HasNote(s.scratch, script.DealtUnevenly):
 		return errRanksWouldStray
 	}
 	return nil

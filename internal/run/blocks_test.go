@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/run/script"
 )
 
 func TestALargeJobIsRefusedOnlyIfItsRanksCouldLoseFilesOnTheirNodes(t *testing.T) {
@@ -24,7 +25,7 @@ func TestALargeJobIsRefusedOnlyIfItsRanksCouldLoseFilesOnTheirNodes(t *testing.T
 	} {
 		s := &site{Config: &Config{Spares: c.spares}, launcher: mpi.Srun, scratch: t.TempDir()}
 		s.localOutputs.Store(c.outputs)
-		require.NoError(t, noteDealing(s.scratch, c.dealing))
+		require.NoError(t, script.NoteDealing(s.scratch, c.dealing))
 		require.Equal(t, c.want, s.admitSet(c.restarts), "%+v", c)
 	}
 }

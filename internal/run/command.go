@@ -14,6 +14,7 @@ import (
 
 	"halyard.example/kedge/internal/adapt/watched"
 	"halyard.example/kedge/internal/launch/mpi"
+	"halyard.example/kedge/internal/run/reach"
 )
 
 // errands are the commands of Kedge's that an operator may give to `kedge run` for the sake of its agents. They are no run of the job.
@@ -37,7 +38,7 @@ func (c *Config) keepAsTheJob(ctx context.Context) error {
 	if entry.GetKeep() > 0 {
 		c.AgentFlags = append([]string{fmt.Sprint("--keep=", entry.Keep)}, c.AgentFlags...)
 	}
-	if err != nil && !storeAnswers(ctx, c.Store) { // the errand may be the one that mends the log
+	if err != nil && !reach.StoreAnswers(ctx, c.Store) { // the errand may be the one that mends the log
 		return fmt.Errorf("%w: %w", errStoreSilent, err)
 	}
 	return nil

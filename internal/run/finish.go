@@ -16,7 +16,7 @@ import (
 	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
-	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -46,7 +46,7 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 	}
 	if !result.Ousted && h.Launches > 0 && result.Outcome == Stopped && result.Durable == nil && !r.watching() {
 		// Without this, the next `kedge files restore` asks the user.
-		_ = withStore(ctx, r.Store, timing.StoreRead, func(ctx context.Context, st store.Store) error {
+		_ = reach.WithStore(ctx, r.Store, timing.StoreRead, func(ctx context.Context, st store.Store) error {
 			return firststart.RecordStop(ctx, st, rankenv.LaunchPrefix+r.name)
 		})
 	}
@@ -140,11 +140,5 @@ func (r *runner) holdsOnlyCopies() bool {
 // wait keeps a job that may still run there from being forked. This one's launch has been ended, and no other can follow but from here.
 func (s *site) goOnWithSurvivors(ctx context.Context, status *pb.Status) error {
 	s.emit(Event{Kind: "agents", Text: "most nodes are gone, so going on with the copies of " + facts.List(facts.NamesUp(status))})
-	return recoverWithSurvivors(ctx, s.Store)
-}
-
-func recoverWithSurvivors(ctx context.Context, store string) error {
-	ctx, cancel := context.WithTimeout(ctx, waits.StillLimit)
-	defer cancel()
-	return ask(ctx, store, &pb.Command{Verb: pb.Command_RECOVER})
+	return reach.RecoverWithSurvivors(ctx, s.Store)
 }

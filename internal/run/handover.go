@@ -19,6 +19,7 @@ import (
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -45,7 +46,7 @@ func (r *runner) findPredecessor(ctx context.Context) error {
 
 // lastEntry returns that of a store's log, or nil if it was made before the store was copied here.
 func lastEntry(ctx context.Context, location string) (entry *pb.Ledger, err error) {
-	err = withStore(ctx, location, timing.StoreRead, func(ctx context.Context, st store.Store) error {
+	err = reach.WithStore(ctx, location, timing.StoreRead, func(ctx context.Context, st store.Store) error {
 		here, err := st.Location(ctx)
 		if err != nil {
 			return err

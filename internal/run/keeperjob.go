@@ -20,6 +20,7 @@ import (
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/turns"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -138,7 +139,7 @@ var errHeirWaits = errors.New("another allocation waits for the keepers' checkpo
 // another allocation has taken it from them and counts on their copies.
 func drainUntilHeir(ctx context.Context, r *runner, handsOn bool) (*pb.CheckpointInfo, error) {
 	heirWaits := func(ctx context.Context) bool {
-		status := statusWithin(ctx, r.Store, waits.AskTimeout)
+		status := reach.StatusWithin(ctx, r.Store, waits.AskTimeout)
 		canGo := facts.HeldBy(status, r.site.allocation) && facts.CanCede(status) && facts.Undrained(status)
 		return handsOn && canGo && facts.ReadySuccessor(status) != "" || facts.Donates(status, r.site.allocation)
 	}
@@ -189,7 +190,7 @@ func endChainAsKeepers(ctx context.Context, r *runner) {
 func watchQueue(ctx context.Context, r *runner) {
 	for pause := time.Duration(0); rpc.Sleep(ctx, pause); pause = waits.SlurmEvery {
 		var s turns.State
-		err := withStore(ctx, r.Store, waits.SlurmEvery, func(ctx context.Context, st store.Store) (err error) {
+		err := reach.WithStore(ctx, r.Store, waits.SlurmEvery, func(ctx context.Context, st store.Store) (err error) {
 			s, err = turns.Amend(ctx, st, slurm.Cluster(), func(*turns.State) error { return nil })
 			return err
 		})

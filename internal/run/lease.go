@@ -9,6 +9,7 @@ import (
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -18,7 +19,7 @@ type pulse struct{ epoch, term, beat uint64 }
 // readPulse returns nil if the store does not answer.
 func readPulse(ctx context.Context, location string, limit time.Duration) *pulse {
 	var p pulse
-	if withStore(ctx, location, limit, func(ctx context.Context, st store.Store) error {
+	if reach.WithStore(ctx, location, limit, func(ctx context.Context, st store.Store) error {
 		entry, err := ledger.Read(ctx, st)
 		if err != nil {
 			return err
@@ -35,7 +36,7 @@ func readPulse(ctx context.Context, location string, limit time.Duration) *pulse
 // takesRenewals reports whether a live leader could have renewed its lease. On a store that is full or read-only, the
 // lease stands still while the job saves on.
 func takesRenewals(ctx context.Context, location string, limit time.Duration) bool {
-	return withStore(ctx, location, limit, func(ctx context.Context, st store.Store) error {
+	return reach.WithStore(ctx, location, limit, func(ctx context.Context, st store.Store) error {
 		return ledger.ProbeLease(ctx, st, probeNonce)
 	}) == nil
 }
@@ -68,7 +69,7 @@ func (w *leaseWatch) still(ctx context.Context, location string, o supervisor.Ob
 // endLease spares the next allocation the wait for the lease to lapse. That wait protects a job that may still run, and this one's model
 // has ended, with its agents. The lease of a hand-over is left alone, since its donors have turns of their own.
 func endLease(ctx context.Context, location, allocation string) {
-	_ = withStore(ctx, location, waits.AskTimeout, func(ctx context.Context, st store.Store) error { // it only saves time
+	_ = reach.WithStore(ctx, location, waits.AskTimeout, func(ctx context.Context, st store.Store) error { // it only saves time
 		entry, err := ledger.Read(ctx, st)
 		if err != nil || entry.Allocation != allocation || entry.Handover != nil || operator.Knock(ctx, st) == operator.Listening {
 			return err
@@ -79,7 +80,7 @@ func endLease(ctx context.Context, location, allocation string) {
 
 // leaseHasEnded reports whether the last cluster has ended in that way, and none has begun since.
 func leaseHasEnded(ctx context.Context, location string) (ended bool) {
-	_ = withStore(ctx, location, waits.PeekTimeout, func(ctx context.Context, st store.Store) error { // it only saves time
+	_ = reach.WithStore(ctx, location, waits.PeekTimeout, func(ctx context.Context, st store.Store) error { // it only saves time
 		entry, err := ledger.Read(ctx, st)
 		if err != nil {
 			return err

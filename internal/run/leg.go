@@ -20,6 +20,7 @@ import (
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/run/legs"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -60,7 +61,7 @@ func (l *leg) begin(ctx context.Context, r *runner) (result *Result, err error) 
 	}
 	// A tool gives a try up at its signal, and may start the next while that one still takes its last checkpoint, or finishes.
 	for began, told := time.Now(), false; ; told = true {
-		err := withStore(ctx, job.Store, timing.StoreWork, func(ctx context.Context, st store.Store) (err error) {
+		err := reach.WithStore(ctx, job.Store, timing.StoreWork, func(ctx context.Context, st store.Store) (err error) {
 			l.place, err = legs.Admit(ctx, st, l.Request)
 			return err
 		})
@@ -158,7 +159,7 @@ func (l *leg) note(ctx context.Context, storeURL string, status *pb.Status, reac
 		return
 	}
 	if l.place.Unstored() {
-		_ = withStore(ctx, storeURL, timing.StoreRead, l.place.Store)
+		_ = reach.WithStore(ctx, storeURL, timing.StoreRead, l.place.Store)
 	}
 }
 
@@ -208,7 +209,7 @@ func (l *leg) heed(ctx context.Context, storeURL string, status *pb.Status, h su
 	if l.seen = newest.GetId(); !wentBack && !relaunches {
 		return nil
 	}
-	if err := withStore(ctx, storeURL, timing.StoreRead, l.readmit); errors.Is(err, errTakenBack) {
+	if err := reach.WithStore(ctx, storeURL, timing.StoreRead, l.readmit); errors.Is(err, errTakenBack) {
 		return err
 	}
 	return nil
@@ -259,7 +260,7 @@ func (l *leg) end(ctx context.Context, r *runner, result *Result) {
 // record waits out an outage, as the last drain does.
 func (l *leg) record(ctx context.Context, r *runner, last *pb.Mark) error {
 	for began, signals := time.Now(), len(r.signalsSoFar()); ; {
-		err := withStore(ctx, r.Store, timing.StoreWork, func(ctx context.Context, st store.Store) error {
+		err := reach.WithStore(ctx, r.Store, timing.StoreWork, func(ctx context.Context, st store.Store) error {
 			if err := l.readmit(ctx, st); err != nil {
 				return err
 			}
@@ -273,7 +274,7 @@ func (l *leg) record(ctx context.Context, r *runner, last *pb.Mark) error {
 			return legs.Record(ctx, st, l.Span, l.stepOf(last), last)
 		})
 		late := !r.Deadline.IsZero() && time.Now().After(r.Deadline)
-		if !isOutage(err) || late || time.Since(began) > r.NodeWait || len(r.signalsSoFar()) > signals {
+		if !reach.IsOutage(err) || late || time.Since(began) > r.NodeWait || len(r.signalsSoFar()) > signals {
 			return err
 		} else if !rpc.Sleep(ctx, waits.PostRetry) {
 			return errors.Join(err, ctx.Err())

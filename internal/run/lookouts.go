@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,15 +15,14 @@ import (
 	"halyard.example/kedge/internal/adapt/watched"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/script"
 )
-
-// lookoutWait is how long one save waits for a node that has no ranks. It may have died, and the job must then be launched without it.
-const lookoutWait = 20 * time.Second
 
 var errNoAnswer = errcode.New(errcode.Timeout, "it does not answer")
 
@@ -114,7 +114,7 @@ func (s *site) callRoll(ctx context.Context, p supervisor.Plan) []supervisor.Idl
 	if !p.RollCall {
 		return p.Idle
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookoutWait)
+	ctx, cancel := context.WithTimeout(ctx, script.LookoutWait)
 	defer cancel()
 	idle := slices.Clone(p.Idle)
 	var calls sync.WaitGroup
@@ -143,10 +143,10 @@ func (all *lookouts) check(ctx context.Context, shared []string) (err error) {
 			l.questions <- shared
 			asked = append(asked, l)
 		} else if l.mustAnswer() {
-			err = cmp.Or(err, unanswered(l.Name, errNoAnswer))
+			err = cmp.Or(err, script.Unanswered(l.Name, errNoAnswer))
 		}
 	}
-	until := time.Now().Add(lookoutWait)
+	until := time.Now().Add(script.LookoutWait)
 	for _, l := range asked {
 		seen := all.await(ctx, l, until)
 		if err = cmp.Or(err, ctx.Err(), l.judge(seen)); err == nil && seen.err != nil && all.isUp(l.Name) {
@@ -173,23 +173,29 @@ func (all *lookouts) isUp(node string) bool { return facts.ByName(all.heard.Load
 
 func (l *lookout) mustAnswer() bool { return !l.Absent || l.greeted.Load() }
 
-// unanswered and writtenOnUsed fail a launch, but not the job, so they hide their causes' codes.
-func unanswered(node string, why error) error {
-	return fmt.Errorf("the spare %s was lost, and may have had a rank's files: %s", node, why.Error())
-}
-
-func writtenOnUsed(path, node string) error {
-	return fmt.Errorf("%s was written on %s, by a rank of an earlier launch or because %s", path, node, rankenv.ErrUnplaced.Error())
-}
-
 // judge refuses the script, unless the file may be an earlier launch's. Then only this launch fails.
 func (l *lookout) judge(seen sighting) error {
 	if seen.err != nil && l.mustAnswer() {
-		return unanswered(l.Name, seen.err)
+		return script.Unanswered(l.Name, seen.err)
 	} else if seen.path == "" {
 		return nil
 	} else if l.Used {
-		return writtenOnUsed(seen.path, l.Name)
+		return script.WrittenOnUsed(seen.path, l.Name)
 	}
 	return fmt.Errorf("%s was written on %s, which is a spare: %w", seen.path, l.Name, rankenv.ErrUnplaced)
+}
+
+// sparesEnv lists no node if Kedge places the ranks itself.
+func (s *site) sparesEnv(p supervisor.Plan) string {
+	fold := func(keep func(supervisor.IdleNode) bool) string {
+		var hosts []string
+		for _, node := range p.Idle {
+			if s.shape.Scripted && keep(node) {
+				hosts = append(hosts, node.Host)
+			}
+		}
+		return topology.Fold(hosts)
+	}
+	return fmt.Sprintf(script.SparesVariable+"="+script.SparesFormat, os.Getenv("SLURM_JOB_ID"), time.Now().UnixNano(),
+		fold(func(supervisor.IdleNode) bool { return true }), fold(func(n supervisor.IdleNode) bool { return n.Used }), fold(func(n supervisor.IdleNode) bool { return n.Absent }))
 }

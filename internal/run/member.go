@@ -20,6 +20,7 @@ import (
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/stored"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -29,9 +30,6 @@ type Ensemble struct {
 	Nodes int    // that this one's ranks need; 0: as many as the launcher's arguments say
 	Rate  int64  // for all their writes to the stores together; 0: no cap
 }
-
-// placeLimit bounds each piece of work in the ensemble's place. It is well above a survey's time.
-const placeLimit = 10 * waits.JoinWait
 
 var errFinished = errors.New("NOTHING WAS RUN: this member has already finished with this command. If you have changed its input to run it further, give --ensemble a new directory")
 
@@ -96,7 +94,7 @@ func (s *site) join(ctx context.Context, allocation string, hosts []string, size
 		}
 		m.Errand, s.member = s.isErrand(), &membership{m, place}
 	}
-	limited, cancel := context.WithTimeout(ctx, placeLimit)
+	limited, cancel := context.WithTimeout(ctx, reach.PlaceLimit)
 	defer cancel()
 	mark, err := s.mark(limited)
 	if err != nil {
@@ -144,7 +142,7 @@ func (c *Config) ownSpares() int {
 
 // mark names the job's command and how far its store has come. Any later run, rollback or reset gives another.
 func (c *Config) mark(ctx context.Context) (mark string, err error) {
-	err = withStore(ctx, c.Store, placeLimit, func(ctx context.Context, st store.Store) error {
+	err = reach.WithStore(ctx, c.Store, reach.PlaceLimit, func(ctx context.Context, st store.Store) error {
 		entry, err := ledger.Read(ctx, st)
 		command := c.Command
 		if c.Leg.IsSet() {
@@ -158,7 +156,7 @@ func (c *Config) mark(ctx context.Context) (mark string, err error) {
 
 // storeIsWhole reports whether the store still has the job's last checkpoint and every pin.
 func (c *Config) storeIsWhole(ctx context.Context) (whole bool, err error) {
-	err = withStore(ctx, c.Store, placeLimit, func(ctx context.Context, st store.Store) error {
+	err = reach.WithStore(ctx, c.Store, reach.PlaceLimit, func(ctx context.Context, st store.Store) error {
 		all, err := stored.List(ctx, st)
 		if err == nil {
 			all, err = stored.Confirm(ctx, st, all)
@@ -191,7 +189,7 @@ func (r *runner) leave(ctx context.Context, result Result, err error) (Result, e
 			down = append(down, name)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, placeLimit)
+	ctx, cancel := context.WithTimeout(ctx, reach.PlaceLimit)
 	defer cancel()
 	tell := func() error {
 		if err == nil && result.Outcome == Finished && !r.isErrand() && !result.WentBack() {
@@ -214,7 +212,7 @@ func (r *runner) leave(ctx context.Context, result Result, err error) (Result, e
 		if failure != nil && !told {
 			r.emit(Event{Kind: "wait", Text: "the ensemble has not been told that this member has ended: " + failure.Error()})
 		}
-		if !isOutage(failure) {
+		if !reach.IsOutage(failure) {
 			break
 		}
 		rpc.Sleep(ctx, waits.PostRetry)

@@ -1,8 +1,6 @@
 package run
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -11,6 +9,7 @@ import (
 	"halyard.example/kedge/internal/adapt/watched"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/slurm"
+	"halyard.example/kedge/internal/run/script"
 )
 
 func fourNodes(t *testing.T) slurm.Job {
@@ -25,7 +24,7 @@ func TestRanksStayWithLocalOutputsOnlyWhileEveryStepFollowsTheList(t *testing.T)
 	for l, sorting := range map[mpi.Launcher]string{mpi.Srun: "-n 2 true : -n 1 true", mpi.OpenMPI: "--map-by node true"} {
 		s := &site{scratch: t.TempDir()}
 		step := func(args string, launched []string) error {
-			_, err := keepOrder(l, strings.Fields(args), job, launched, s.scratch)
+			_, err := script.KeepOrder(l, strings.Fields(args), job, launched, s.scratch)
 			return err
 		}
 		s.localOutputs.Store(true)
@@ -39,7 +38,7 @@ func TestRanksStayWithLocalOutputsOnlyWhileEveryStepFollowsTheList(t *testing.T)
 		require.NoError(t, step(sorting, sorted))
 		require.False(t, s.ranksMustStay())
 		require.False(t, s.takeRefusal())
-		require.ErrorIs(t, step(sorting, spared), errOutOfOrder)
+		require.ErrorIs(t, step(sorting, spared), script.ErrOutOfOrder)
 		require.True(t, s.takeRefusal())
 	}
 }
@@ -48,7 +47,7 @@ func TestADistributionIsKeptWhileTheListIsInOrder(t *testing.T) {
 	scratch, job := t.TempDir(), fourNodes(t)
 	s := &site{scratch: scratch}
 	s.localOutputs.Store(true)
-	args, err := keepOrder(mpi.Srun, strings.Fields("-m block:cyclic true"), job, []string{"n0", "n1", "n2"}, scratch)
+	args, err := script.KeepOrder(mpi.Srun, strings.Fields("-m block:cyclic true"), job, []string{"n0", "n1", "n2"}, scratch)
 	require.NoError(t, err)
 	require.Equal(t, strings.Fields("-m block:cyclic true"), args)
 	require.True(t, s.ranksMustStay())
@@ -64,28 +63,4 @@ func TestOnlyTheSameOutputsInTheSameAllocationInheritThatRanksStay(t *testing.T)
 	require.Equal(t, id, next("1", "a", id).stayingScript())
 	require.False(t, next("2", "a", id).ranksMustStay())
 	require.False(t, next("1", "b", id).ranksMustStay())
-}
-
-func TestAStepThatKedgeCannotPlaceIsRefused(t *testing.T) {
-	dir := t.TempDir()
-	file, err := mpi.WriteHosts(dir, mpi.HostfileName, []string{"n0", "n3"})
-	require.NoError(t, err)
-	for _, name := range []string{"srun", "mpirun"} { // empty, so that neither could run
-		require.NoError(t, os.WriteFile(filepath.Join(dir, name), nil, 0o700))
-	}
-	t.Setenv("PATH", dir)
-	t.Setenv("SLURM_JOB_ID", "")
-	t.Setenv(hostfileVariable, file)
-	for command, why := range map[string]string{
-		"srun -m block -w n[2-3] true":   "remove -w",
-		"srun -F hosts true":             "remove -F",
-		"srun -n 1 -r 1 true":            "remove --relative",
-		"mpirun -machinefile hosts true": "remove -machinefile",
-		"mpirun -n 3 true":               "--ranks 3",
-		"mpirun -n 1 ./ocean : ./ice":    "its number of ranks",
-		"time srun true":                 "straight before",
-	} {
-		require.ErrorContains(t, Step(strings.Fields(command), false), why)
-	}
-	require.False(t, hasNote(dir, stepStarted))
 }

@@ -15,6 +15,7 @@ import (
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/node/briefing"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -33,13 +34,13 @@ func (r *reserve) provide(ctx context.Context, background *sync.WaitGroup) {
 	r.readAhead(ctx, follower, waits.JoinWait)
 	background.Go(func() {
 		for rpc.Sleep(ctx, tick.Until(waits.CalmEvery)) {
-			r.readAhead(ctx, follower, placeLimit)
+			r.readAhead(ctx, follower, reach.PlaceLimit)
 		}
 	})
 }
 
 func (r *reserve) readAhead(ctx context.Context, follower *ensemble.Follower, limit time.Duration) {
-	_ = withStore(ctx, r.site.Store, limit, func(ctx context.Context, st store.Store) error { // it is tried again
+	_ = reach.WithStore(ctx, r.site.Store, limit, func(ctx context.Context, st store.Store) error { // it is tried again
 		if stock, err := follower.Stock(ctx); err == nil {
 			r.stock.Store(stock)
 		}
@@ -86,7 +87,7 @@ func (r *reserve) claimOrBorrow(ctx context.Context, nodes []string, lacking int
 		}
 	}()
 	d := r.claim(ctx, len(nodes)+lacking, h)
-	if isOutage(d.err) && spares != nil {
+	if reach.IsOutage(d.err) && spares != nil {
 		return delivery{nodes: r.inOrder(slices.Concat(nodes, spares)), borrowed: spares}
 	}
 	return d

@@ -19,6 +19,7 @@ import (
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -79,7 +80,7 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 				n.Left = before.Left
 			}
 			err := jobstate.PostWith(ctx, st, due.last, n)
-			p.refused.Store(err != nil && (!isOutage(err) || errcode.CodeOf(err) == errcode.NoRoom))
+			p.refused.Store(err != nil && (!reach.IsOutage(err) || errcode.CodeOf(err) == errcode.NoRoom))
 			if retry = nil; err != nil && !errors.Is(err, jobstate.ErrOusted) {
 				retry = time.After(waits.PostRetry)
 			} else if due.written != nil {
@@ -150,7 +151,7 @@ func (r *runner) closePoster(ctx context.Context) {
 
 // lastNotice returns that of the job's last `kedge run`, if any.
 func (c *Config) lastNotice(ctx context.Context, limit time.Duration) (n *pb.Notice, err error) {
-	err = withStore(ctx, c.Store, limit, func(ctx context.Context, st store.Store) (err error) {
+	err = reach.WithStore(ctx, c.Store, limit, func(ctx context.Context, st store.Store) (err error) {
 		n, err = jobstate.Last(ctx, st)
 		return err
 	})

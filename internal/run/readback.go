@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 )
 
 // readBack has the pins and the rule's checkpoints read back, and mended, while diskless agents still have copies of them.
@@ -26,7 +27,7 @@ func readBack(ctx context.Context, r *runner) {
 		defer close(watched)
 		stop(watchReadBack(reading, r))
 	}()
-	err := ask(reading, r.Store, &pb.Command{Verb: pb.Command_VERIFY, Last: true})
+	err := reach.Ask(reading, r.Store, &pb.Command{Verb: pb.Command_VERIFY, Last: true})
 	if err != nil {
 		err = cmp.Or(context.Cause(reading), err)
 	}

@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 )
 
 // lookForHalt is the last look before a requeue. The leader refuses any halt that comes after it.
@@ -21,7 +22,7 @@ func (r *runner) lookForHalt(ctx context.Context, result *Result) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 	defer cancel()
-	answer, _ := answerTo(ctx, r.Store, &pb.Command{Verb: pb.Command_REQUEUE, From: r.name}) // lookForStoredHalt makes up for none
+	answer, _ := reach.AnswerTo(ctx, r.Store, &pb.Command{Verb: pb.Command_REQUEUE, From: r.name}) // lookForStoredHalt makes up for none
 	result.HeedHalt(answer.GetStatus().GetHaltUnixMs(), answer.GetStatus().GetHalts())
 }
 

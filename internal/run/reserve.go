@@ -16,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 )
 
 // reserve gets a member of an ensemble the nodes that its supervisor lacks. A job that is no member has a nil one.
@@ -168,7 +169,7 @@ func (r *reserve) order(ctx context.Context, o supervisor.Observation, short sup
 	agents, allocation := r.site.agents, r.site.allocation
 	r.errand = errand
 	background.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, placeLimit)
+		ctx, cancel := context.WithTimeout(ctx, reach.PlaceLimit)
 		defer cancel()
 		var d delivery
 		if stranded {

@@ -26,6 +26,7 @@ import (
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 )
 
 // Slurm signals every step at once when it cancels, preempts or requeues a job.
@@ -314,7 +315,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 						defer recalling.Store(false)
 						ctx, cancel := context.WithTimeout(ctx, max(r.NodeWait, waits.StillLimit))
 						defer cancel()
-						_ = ask(ctx, r.Store, c) // the status shows who has the job
+						_ = reach.Ask(ctx, r.Store, c) // the status shows who has the job
 					})
 				}
 				continue
@@ -388,26 +389,11 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	}
 }
 
-// ask has the leader do a command that may take long. It dials for itself, since the poller may close its client at any time.
-func ask(ctx context.Context, store string, command *pb.Command) error {
-	_, err := answerTo(ctx, store, command)
-	return err
-}
-
-func answerTo(ctx context.Context, store string, command *pb.Command) (*pb.Answer, error) {
-	leader, err := operator.Dial(ctx, store)
-	if err != nil {
-		return nil, err
-	}
-	defer leader.Close()
-	return leader.Do(ctx, command)
-}
-
 // carryOut is ask, for the supervisor.
 func (r *runner) carryOut(ctx context.Context, command *pb.Command) *supervisor.Exit {
 	if err := r.leg.allows(command); err != nil {
 		return &supervisor.Exit{Failure: err.Error()}
-	} else if err := ask(ctx, r.Store, command); err != nil {
+	} else if err := reach.Ask(ctx, r.Store, command); err != nil {
 		return &supervisor.Exit{Failure: err.Error()}
 	}
 	return &supervisor.Exit{}

@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 )
 
 // Shrink says whether the last drain is left to a few keepers. Its value is one of the words below, or the number of keepers.
@@ -169,7 +170,7 @@ func (s *shrinker) shrink(wish *pb.Shrink) error {
 	}
 	began := time.Now()
 	r.emit(Event{Kind: "drain", Text: fmt.Sprintf("gathering what the store lacks on %d keepers", wish.Wanted)})
-	answer, err := answerTo(s.ctx, r.Store, &pb.Command{Verb: pb.Command_SHRINK, Shrink: wish})
+	answer, err := reach.AnswerTo(s.ctx, r.Store, &pb.Command{Verb: pb.Command_SHRINK, Shrink: wish})
 	if err != nil {
 		return err
 	}

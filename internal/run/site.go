@@ -9,13 +9,11 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"halyard.example/kedge/internal/adapt/outputs"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/base/topology"
-	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/local"
@@ -24,6 +22,8 @@ import (
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
+	"halyard.example/kedge/internal/run/script"
 )
 
 // site is where a job runs. It knows how to start processes there.
@@ -74,7 +74,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 			return nil, err
 		}
 		if arg, ok := s.launcher.PlacesItself(c.Command[1:]); ok && c.LocalDir == "" {
-			return nil, ownHosts(arg, c.Command[0])
+			return nil, script.OwnHosts(arg, c.Command[0])
 		}
 	}
 	switch {
@@ -110,10 +110,6 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 		return nil, err
 	}
 	return s, nil
-}
-
-func ownHosts(option, launcher string) error {
-	return errcode.New(errcode.Invalid, "kedge run chooses the hosts, so that spares can replace dead ones; remove %s from the arguments of %s", option, launcher)
 }
 
 // needsOrder reports whether the launcher may sort the hosts, and the slots must be in that order too. They must if the job
@@ -209,19 +205,7 @@ func peek(ctx context.Context, store string) *pb.Status {
 			cancel()
 		}
 	}()
-	return statusWithin(ctx, store, waits.PeekTimeout)
-}
-
-func statusWithin(ctx context.Context, store string, limit time.Duration) *pb.Status {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	leader, err := operator.Dial(ctx, store)
-	if err != nil {
-		return nil
-	}
-	defer leader.Close()
-	answer, _ := leader.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
-	return answer.GetStatus()
+	return reach.StatusWithin(ctx, store, waits.PeekTimeout)
 }
 
 // serving returns the names of the nodes on hosts, if the cluster has one on each.

@@ -26,10 +26,8 @@ import (
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/script"
 )
-
-// hostfileVariable names the file that has each rank's host.
-const hostfileVariable = "KEDGE_HOSTFILE"
 
 func (s *site) launch(p supervisor.Plan) (*process.Job, error) {
 	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, fmt.Sprint("KEDGE_LAUNCH=", p.Number), p.Memo.Env(), programsEnv(s.Command)}, s.Env)
@@ -212,7 +210,7 @@ func (s *site) startLauncher(j *process.Job, p supervisor.Plan, env []string) er
 	cmd := exec.Command(s.Command[0], args...)
 	// These would make every rank the same one, or come from a script that has submitted this job.
 	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool {
-		return strings.HasPrefix(v, "KEDGE_RANK=") || strings.HasPrefix(v, "KEDGE_SIZE=") || isUnplaced(v)
+		return strings.HasPrefix(v, "KEDGE_RANK=") || strings.HasPrefix(v, "KEDGE_SIZE=") || script.IsUnplaced(v)
 	})
 	// Open MPI would wait a second between the signals with which it ends its ranks.
 	cmd.Env = slices.Concat([]string{"OMPI_MCA_odls_base_sigkill_timeout=0"}, inherited, env)
@@ -290,7 +288,7 @@ func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []strin
 	if err != nil {
 		return nil, nil, err
 	}
-	env = append(env, hostfileVariable+"="+hostfile)
+	env = append(env, script.HostfileVariable+"="+hostfile)
 	if socket := p.Nodes[0].Socket; !slices.ContainsFunc(p.Nodes, func(n *pb.Hello) bool { return n.Socket != socket }) {
 		env = append(env, "KEDGE_SOCKET="+socket)
 	}
@@ -317,5 +315,5 @@ func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []strin
 		env = append(env, "KEDGE_RUN="+rankenv.UnplacedPrefix+p.Run)
 	}
 	// Whether a set's files are on the nodes is known only at its save.
-	return args, env, cmp.Or(err, noteDealing(s.scratch, dealing), s.admitBlocks(false))
+	return args, env, cmp.Or(err, script.NoteDealing(s.scratch, dealing), s.admitBlocks(false))
 }

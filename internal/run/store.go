@@ -5,14 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -27,7 +26,7 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
 	for tries := 0; ; tries++ {
 		var err error
 		if r.LocalDir == "" { // a local cluster has made its own
-			err = withStore(ctx, r.Store, min(time.Duration(tries+1)*timing.StoreRead, timing.StoreWork), setup.Check)
+			err = reach.WithStore(ctx, r.Store, min(time.Duration(tries+1)*timing.StoreRead, timing.StoreWork), setup.Check)
 		}
 		if err == nil {
 			var result Result
@@ -48,7 +47,7 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
 			} else if err == nil || r.launched || !r.storeIsToBlame(ctx, err) {
 				return result, err
 			}
-		} else if !isOutage(err) {
+		} else if !reach.IsOutage(err) {
 			return Result{}, err
 		}
 		if tries == 0 {
@@ -67,47 +66,26 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
 
 // statusOnceStoreAnswers asks again, since the store may have been silent for just as long as the last look for the leader.
 func (r *runner) statusOnceStoreAnswers(ctx context.Context) (*pb.Status, error) {
-	if err := withStore(ctx, r.Store, timing.StoreRead, setup.Check); isOutage(err) {
+	if err := reach.WithStore(ctx, r.Store, timing.StoreRead, setup.Check); reach.IsOutage(err) {
 		return nil, fmt.Errorf("%w: %w", errStoreSilent, err)
 	}
 	return r.status(ctx)
 }
 
-// storeAnswers reports whether the store is in its place, and can be read from here.
-func storeAnswers(ctx context.Context, location string) bool {
-	return withStore(ctx, location, timing.StoreRead, setup.Check) == nil
-}
-
 var errStoreSilent = errors.New("the store does not answer")
 
 func (r *runner) storeIsToBlame(ctx context.Context, err error) bool {
-	if store.Caused(r.Store, err) && isOutage(err) || errors.Is(err, errStoreSilent) {
+	if store.Caused(r.Store, err) && reach.IsOutage(err) || errors.Is(err, errStoreSilent) {
 		return true
 	}
-	return isOutage(withStore(ctx, r.Store, timing.StoreRead, setup.Check))
-}
-
-// isOutage reports whether an error from the store may pass with nobody's help.
-func isOutage(err error) bool {
-	return err != nil && !store.Denies(err) && !slices.Contains([]errcode.Code{errcode.Invalid, errcode.Unsafe}, errcode.CodeOf(err))
+	return reach.IsOutage(reach.WithStore(ctx, r.Store, timing.StoreRead, setup.Check))
 }
 
 // probeStore refuses a store on which agents would wait in vain. This machine may not mount it as the one
 // that ran `kedge init` does. One that is full or slow passes, since a job must still be restored from it.
 func probeStore(ctx context.Context, location string) error {
-	if err := withStore(ctx, location, timing.StoreRead, store.Probe); !isOutage(err) {
+	if err := reach.WithStore(ctx, location, timing.StoreRead, store.Probe); !reach.IsOutage(err) {
 		return err
 	}
 	return nil
-}
-
-func withStore(ctx context.Context, location string, limit time.Duration, work func(context.Context, store.Store) error) error {
-	st, err := store.Open(location)
-	if err != nil {
-		return err
-	}
-	defer st.Close()
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	return work(ctx, st)
 }

@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/turns"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -74,7 +75,7 @@ func (c *chain) askForTurn(ctx context.Context) (*Result, error) {
 	for began := time.Now(); err == nil && c.own.Spurned && s.Phase == turns.Stopping && time.Since(began) < waits.JoinWait && rpc.Sleep(ctx, waits.RetryEvery); {
 		s, err = c.amend(ctx, r.NodeWait, decide)
 	}
-	if isOutage(err) && ctx.Err() == nil {
+	if reach.IsOutage(err) && ctx.Err() == nil {
 		return &Result{Outcome: Stopped, Requeue: len(r.signalsSoFar()) == 0, Reason: "it is not known whose turn it is: " + err.Error()}, nil
 	} else if err != nil {
 		return nil, err
@@ -122,13 +123,13 @@ func (c *chain) endOf(ctx context.Context, allocation string, began time.Time) (
 func (c *chain) amend(ctx context.Context, limit time.Duration, change func(*turns.State) error) (s turns.State, err error) {
 	r, began := c.runner, time.Now()
 	for {
-		err = withStore(ctx, r.Store, max(limit, timing.StoreRead), func(ctx context.Context, st store.Store) (err error) {
+		err = reach.WithStore(ctx, r.Store, max(limit, timing.StoreRead), func(ctx context.Context, st store.Store) (err error) {
 			if err = setup.Check(ctx, st); err == nil { // a write would make a directory where the store is not mounted
 				s, err = turns.Amend(ctx, st, slurm.Cluster(), change)
 			}
 			return err
 		})
-		if !isOutage(err) || time.Since(began) > limit || len(r.signalsSoFar()) > 1 || !rpc.Sleep(ctx, waits.PostRetry) {
+		if !reach.IsOutage(err) || time.Since(began) > limit || len(r.signalsSoFar()) > 1 || !rpc.Sleep(ctx, waits.PostRetry) {
 			return s, err
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/ops/stored"
+	"halyard.example/kedge/internal/run/script"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -142,7 +143,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p supervisor.Plan, e
 	}()
 	err = session.Follow(ctx, finished)
 	if s.takeRefusal() {
-		return supervisor.Exit{Failure: errOutOfOrder.Error(), Code: -1}
+		return supervisor.Exit{Failure: script.ErrOutOfOrder.Error(), Code: -1}
 	}
 	if e := program.Exit(); e != nil && (e.Failure != "" || err == nil) {
 		return *e

@@ -52,6 +52,7 @@ func TestImportsFollowTheLayers(t *testing.T) {
 		{`^reader\b`, `^internal/(node|control)/`, "reading a checkpoint must need no running service"},
 		{`^internal/base\b`, `^(client|reader)\b`, "all else is built on base"},
 		{`^internal/control/catalog\b`, `^internal/control/`, "the catalog must be the same on every voter"},
+		{`^internal/run/(reach|windup|guard|script)$`, `^internal/run$`, "the launcher runs in another process"},
 	}
 	for dir, layers := range map[string][]string{leader: leaderLayers, launch: launchLayers} {
 		for i, name := range layers[:len(layers)-1] {

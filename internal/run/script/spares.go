@@ -1,4 +1,4 @@
-package run
+package script
 
 import (
 	"cmp"
@@ -10,35 +10,20 @@ import (
 	"sync"
 	"time"
 
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/launch/slurm"
-	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
-// sparesVariable tells a Slurm script's commands about the launch and its idle nodes.
-const sparesVariable = "KEDGE_IDLE_NODES"
+// SparesVariable tells a Slurm script's commands about the launch and its idle nodes.
+const SparesVariable = "KEDGE_IDLE_NODES"
 
-// sparesFormat has the job, when the launch began, and its idle, used and absent nodes.
-const sparesFormat = "%s %d %q %q %q"
+// SparesFormat has the job, when the launch began, and its idle, used and absent nodes.
+const SparesFormat = "%s %d %q %q %q"
 
 // SpareAnswer begins the line that Ask returns.
 const SpareAnswer = "kedge-found "
-
-// sparesEnv lists no node if Kedge places the ranks itself.
-func (s *site) sparesEnv(p supervisor.Plan) string {
-	fold := func(keep func(supervisor.IdleNode) bool) string {
-		var hosts []string
-		for _, node := range p.Idle {
-			if s.shape.Scripted && keep(node) {
-				hosts = append(hosts, node.Host)
-			}
-		}
-		return topology.Fold(hosts)
-	}
-	return fmt.Sprintf(sparesVariable+"="+sparesFormat, os.Getenv("SLURM_JOB_ID"), time.Now().UnixNano(),
-		fold(func(supervisor.IdleNode) bool { return true }), fold(func(n supervisor.IdleNode) bool { return n.Used }), fold(func(n supervisor.IdleNode) bool { return n.Absent }))
-}
 
 // Spares are the nodes that have no ranks, in the launch that this process is part of.
 type Spares struct {
@@ -51,7 +36,7 @@ func FindSpares() (s Spares, found bool) {
 	var job string
 	var began int64
 	var folded [3]string
-	_, err := fmt.Sscanf(os.Getenv(sparesVariable), sparesFormat, &job, &began, &folded[0], &folded[1], &folded[2])
+	_, err := fmt.Sscanf(os.Getenv(SparesVariable), SparesFormat, &job, &began, &folded[0], &folded[1], &folded[2])
 	for i, hosts := range []*[]string{&s.hosts, &s.used, &s.absent} {
 		if err == nil {
 			*hosts, err = topology.Expand(folded[i])
@@ -69,7 +54,7 @@ func (s Spares) Ask(ctx context.Context, argv ...string) (string, error) {
 		return "", err
 	}
 	answers, errs := make([]string, len(s.hosts)), make([]error, len(s.hosts))
-	limited, cancel := context.WithTimeout(ctx, lookoutWait)
+	limited, cancel := context.WithTimeout(ctx, LookoutWait)
 	defer cancel()
 	var asking sync.WaitGroup
 	for i, host := range s.hosts { // one whose agent is down may yet run ranks
@@ -80,11 +65,11 @@ func (s Spares) Ask(ctx context.Context, argv ...string) (string, error) {
 			_, path, _ := strings.Cut("\n"+string(out), "\n"+SpareAnswer) // a task prolog may print too
 			switch path, _, _ = strings.Cut(path, "\n"); {
 			case path != "" && slices.Contains(s.used, host):
-				errs[i] = writtenOnUsed(path, host)
+				errs[i] = WrittenOnUsed(path, host)
 			case path != "":
 				answers[i] = path + " on " + host
 			case err != nil && !slices.Contains(s.absent, host):
-				errs[i] = unanswered(host, err)
+				errs[i] = Unanswered(host, err)
 			}
 		})
 	}
@@ -93,4 +78,16 @@ func (s Spares) Ask(ctx context.Context, argv ...string) (string, error) {
 		return answer, nil
 	}
 	return "", cmp.Or(errs...)
+}
+
+// LookoutWait is how long one save waits for a node that has no ranks. It may have died, and the job must then be launched without it.
+const LookoutWait = 20 * time.Second
+
+// Unanswered and WrittenOnUsed fail a launch, but not the job, so they hide their causes' codes.
+func Unanswered(node string, why error) error {
+	return fmt.Errorf("the spare %s was lost, and may have had a rank's files: %s", node, why.Error())
+}
+
+func WrittenOnUsed(path, node string) error {
+	return fmt.Errorf("%s was written on %s, by a rank of an earlier launch or because %s", path, node, rankenv.ErrUnplaced.Error())
 }

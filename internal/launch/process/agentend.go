@@ -1,4 +1,4 @@
-package run
+package process
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"halyard.example/kedge/internal/base/proc"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/rpc"
-	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
@@ -15,7 +14,7 @@ import (
 func WhileAgentLives(ctx context.Context, socket string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
-		pid, _ := process.AgentAt(socket)
+		pid, _ := AgentAt(socket)
 		agent, err := proc.Find(pid)
 		if err != nil {
 			return // one that cannot be seen from here may well live
@@ -34,6 +33,6 @@ func EndWithAgent(ctx context.Context, socket, launch string) {
 	lives, cancel := WhileAgentLives(ctx, socket)
 	defer cancel()
 	if <-lives.Done(); ctx.Err() == nil && launch != "" {
-		process.EndLaunch(launch)
+		EndLaunch(launch)
 	}
 }

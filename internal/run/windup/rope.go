@@ -1,4 +1,4 @@
-package run
+package windup
 
 import (
 	"bufio"
@@ -20,7 +20,8 @@ const dismissal = "end"
 // beatingRope is the end that `kedge run` has.
 type beatingRope struct{ io.WriteCloser }
 
-func beatOn(rope io.WriteCloser) beatingRope {
+// BeatOn keeps an agent's rope beating. To close the result dismisses the agent.
+func BeatOn(rope io.WriteCloser) io.WriteCloser {
 	go func() {
 		for {
 			if _, err := fmt.Fprintln(rope); err != nil {

@@ -1,17 +1,17 @@
-package run
+package windup
 
 import (
 	"context"
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 )
 
 // AwaitIdle is for an agent that is to end, and has no `kedge run` to say when. It returns once the job has no ranks and
@@ -22,50 +22,19 @@ func AwaitIdle(ctx context.Context, store, allocation string) {
 	for heard := time.Now(); ctx.Err() == nil && time.Since(heard) < waits.StillLimit; {
 		status := askInTurn(ctx, store)
 		if done(status) {
-			if status = statusWithin(ctx, store, timing.StoreRead); !facts.Tells(status) || done(status) { // a run may have begun in the pause
+			if status = reach.StatusWithin(ctx, store, timing.StoreRead); !facts.Tells(status) || done(status) { // a run may have begun in the pause
 				return
 			}
 		}
-		if status != nil || isOutage(withStore(ctx, store, timing.StoreRead, setup.Check)) {
+		if status != nil || reach.IsOutage(reach.WithStore(ctx, store, timing.StoreRead, setup.Check)) {
 			heard = time.Now()
-		}
-	}
-}
-
-// DrainOrphaned is the last drain of a job whose `kedge run` has died with its node. It waits until that has long stood still.
-// A node that is cut off cannot tell, so silence counts only while inTouch says that this one is not.
-// A store that fails is waited for if the requeue would end the only copies.
-func DrainOrphaned(ctx context.Context, store string, inTouch func(context.Context) bool) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		defer cancel()
-		var headway facts.Headway
-		for began := time.Now(); rpc.Sleep(ctx, waits.LookEvery); {
-			status := statusWithin(ctx, store, waits.OustWait)
-			if !facts.Tells(status) && !inTouch(ctx) || status.GetStoreError() != "" && facts.OnlyInMemory(status) {
-				began = time.Now()
-			} else if status.GetTooFewNodes() && !status.Gathering { // the next allocation would go on without the others too
-				giveUpRemoved(ctx, store, status)
-				_ = recoverWithSurvivors(ctx, store) // the next status shows whether it has worked
-			}
-			if headway.Update(time.Now(), status); headway.Still(time.Now(), began) > waits.StillLimit {
-				return
-			}
-		}
-	}()
-	for {
-		err := ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true, Last: true})
-		hopeless := errcode.CodeOf(err) == errcode.Lost || errcode.CodeOf(err) == errcode.Unreachable || !isOutage(err) // if that is the leader's word
-		if err == nil || hopeless && nothingMayReturn(ctx, statusWithin(ctx, store, waits.OustWait)) || !rpc.Sleep(ctx, waits.RetryEvery) {
-			return
 		}
 	}
 }
 
 // askInTurn is for a question that every agent has. The pause after it also lets the others get the same answer, and a `kedge run` its own.
 func askInTurn(ctx context.Context, store string) *pb.Status {
-	status := statusWithin(ctx, store, timing.StoreRead)
+	status := reach.StatusWithin(ctx, store, timing.StoreRead)
 	rpc.Sleep(ctx, 2*waits.LookEvery+time.Duration(len(status.GetNodes()))*waits.AllAskPerNode)
 	return status
 }

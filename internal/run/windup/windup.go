@@ -1,19 +1,16 @@
-package run
+// Package windup runs in an agent, and decides when that ends: at the word of `kedge run`, or once the job can spare it.
+package windup
 
 import (
 	"context"
-	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/control/operator"
-	"halyard.example/kedge/internal/control/rpc"
-	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/notify"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/reach"
 )
 
 // Outside Slurm, nothing ends a job whose `kedge run` is lost, so its agents do. Each ends its own node's ranks, the leader's
@@ -47,7 +44,7 @@ func (a TetheredAgent) windUp(ctx context.Context, cut bool, lost func() bool) b
 		if abandoned && !takesLastCheckpoint(status) {
 			process.EndLaunches(a.Launches)
 		}
-		if cannotTell := status == nil && a.Diskless && !storeAnswers(ctx, a.Store); status != nil || cannotTell {
+		if cannotTell := status == nil && a.Diskless && !reach.StoreAnswers(ctx, a.Store); status != nil || cannotTell {
 			heard = time.Now()
 		}
 		headway.Update(time.Now(), status)
@@ -90,7 +87,7 @@ func (s *sightings) take(status *pb.Status, now time.Time) {
 		return
 	}
 	s.abandoned = s.suspected && !status.Supervised
-	s.suspected = s.abandoned || isAbandoned(status)
+	s.suspected = s.abandoned || IsAbandoned(status)
 	if facts.Tells(status) {
 		s.idle = isIdle(status)
 	}
@@ -126,7 +123,7 @@ func (a TetheredAgent) canBeSpared(ctx context.Context, status *pb.Status) bool 
 	if !done(status) {
 		return false
 	}
-	status = statusWithin(ctx, a.Store, waits.AskTimeout)
+	status = reach.StatusWithin(ctx, a.Store, waits.AskTimeout)
 	return !facts.Tells(status) || done(status)
 }
 
@@ -137,9 +134,9 @@ func (a TetheredAgent) drain(ctx context.Context, status *pb.Status) chan struct
 	go func() {
 		defer close(answered)
 		if status.TooFewNodes && !status.Gathering && status.HaltUnixMs != 0 {
-			_ = recoverWithSurvivors(ctx, a.Store) // the next status shows whether it has worked
+			_ = reach.RecoverWithSurvivors(ctx, a.Store) // the next status shows whether it has worked
 		}
-		_ = ask(ctx, a.Store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true, Last: !status.Supervised}) // likewise
+		_ = reach.Ask(ctx, a.Store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true, Last: !status.Supervised}) // likewise
 	}()
 	return answered
 }
@@ -153,7 +150,7 @@ func isOpen(c chan struct{}) bool {
 	}
 }
 
-func isAbandoned(status *pb.Status) bool {
+func IsAbandoned(status *pb.Status) bool {
 	return status.GetUnsupervisedMs() > waits.LauncherLost.Milliseconds()
 }
 
@@ -162,39 +159,4 @@ func takesLastCheckpoint(status *pb.Status) bool {
 	advised := status.GetHeardHaltUnixMs() != 0 && status.NowUnixMs-status.HeardHaltUnixMs < waits.LauncherLost.Milliseconds()
 	saving := status.GetHeardHaltUnixMs() != 0 && status.Run.GetOpenAttempts() > 0 && status.Run.SavesSinceStop == 0
 	return (advised || saving) && hasRanks(status) && !status.Run.GetFailed()
-}
-
-// errTaken refuses a cluster whose agents would end with another supervisor.
-var errTaken = errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own, or other nodes and --take-over")
-
-// awaitWindUp reports whether the agents of another `kedge run` have left. It returns false as soon as that shows a sign of life.
-func awaitWindUp(ctx context.Context, r *runner) bool {
-	var headway facts.Headway
-	for began, heard, told := time.Now(), time.Now(), false; len(r.signalsSoFar()) == 0 && rpc.Sleep(ctx, waits.PollEvery); {
-		status := peek(ctx, r.Store)
-		if status == nil {
-			if time.Since(heard) > timing.StoreRead || knockAtVoters(ctx, r.Store) == operator.Refusing {
-				return true
-			}
-			continue
-		}
-		heard = time.Now()
-		headway.Update(time.Now(), status)
-		unheard := time.Duration(status.UnsupervisedMs) * time.Millisecond
-		lives := status.Supervised && unheard < time.Since(began)
-		if lives || strings.HasPrefix(status.Allocation, "slurm-") || headway.Still(time.Now(), began) > max(r.NodeWait, 2*waits.StillLimit) {
-			return false
-		}
-		if !status.Supervised && !told {
-			told = true
-			r.emit(Event{Kind: "wait", Text: "the last `kedge run` of this job has gone, so waiting for its agents to end its ranks, drain and leave"})
-		}
-		if isAbandoned(status) && status.TooFewNodes && status.HaltUnixMs == 0 { // to run the job again is the user's word too
-			limited, cancel := context.WithTimeout(ctx, waits.AskTimeout)
-			_ = ask(limited, r.Store, &pb.Command{Verb: pb.Command_HALT}) // it is repeated until the status shows it
-			cancel()
-		}
-		rpc.Sleep(ctx, waits.HedgeEvery+time.Duration(len(status.Nodes))*waits.PollPerNode)
-	}
-	return false
 }

@@ -1,4 +1,4 @@
-package run
+package windup
 
 import (
 	"testing"

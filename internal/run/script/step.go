@@ -1,4 +1,6 @@
-package run
+// Package script runs in the commands of a job's script, such as `kedge launch`. They learn of the
+// launch from their environment, and answer `kedge run` with notes in its scratch directory.
+package script
 
 import (
 	"crypto/rand"
@@ -19,9 +21,6 @@ import (
 	"halyard.example/kedge/internal/launch/slurm"
 )
 
-// stepStarted is left in the scratch directory by the first Step that is no helper.
-const stepStarted = "step-started"
-
 // Step becomes a launcher of a job's script, on the nodes of the launch that started the script.
 // A helper runs beside the model, and a signal to its step says nothing of the job.
 func Step(command []string, helper bool) error {
@@ -37,9 +36,9 @@ func Step(command []string, helper bool) error {
 		os.Setenv("KEDGE_RUN", run+"+s"+strings.ToLower(rand.Text()[:8]))
 	}
 	process.Setenv(outputs.StepEnv(l, args))
-	if hostfile := os.Getenv(hostfileVariable); hostfile != "" {
+	if hostfile := os.Getenv(HostfileVariable); hostfile != "" {
 		if arg, ok := l.PlacesItself(args); ok {
-			return ownHosts(arg, command[0])
+			return OwnHosts(arg, command[0])
 		} else if args, err = prepareStep(l, args, hostfile, helper); err != nil {
 			return err
 		}
@@ -51,9 +50,9 @@ func Step(command []string, helper bool) error {
 func prepareStep(l mpi.Launcher, args []string, hostfile string, helper bool) ([]string, error) {
 	text, err := os.ReadFile(hostfile)
 	if err != nil {
-		return nil, errcode.New(errcode.Invalid, "use kedge launch in the script that kedge run starts, or unset %s: %w", hostfileVariable, err)
+		return nil, errcode.New(errcode.Invalid, "use kedge launch in the script that kedge run starts, or unset %s: %w", HostfileVariable, err)
 	}
-	if isUnplaced("KEDGE_RUN=" + os.Getenv("KEDGE_RUN")) {
+	if IsUnplaced("KEDGE_RUN=" + os.Getenv("KEDGE_RUN")) {
 		os.Unsetenv("KEDGE_RUN")
 	}
 	launched, scratch := strings.Fields(string(text)), filepath.Dir(hostfile)
@@ -63,7 +62,7 @@ func prepareStep(l mpi.Launcher, args []string, hostfile string, helper bool) ([
 			return nil, err
 		}
 		process.Setenv(slurm.StepEnv(l))
-		if args, err = keepOrder(l, args, job, launched, scratch); err != nil {
+		if args, err = KeepOrder(l, args, job, launched, scratch); err != nil {
 			return nil, err
 		}
 	}
@@ -84,7 +83,7 @@ func prepareStep(l mpi.Launcher, args []string, hostfile string, helper bool) ([
 		}
 		args = slurm.WithSigwatch(args, kedge)
 	}
-	return args, errors.Join(noteDealing(scratch, dealing), os.WriteFile(filepath.Join(scratch, stepStarted), nil, 0o600))
+	return args, errors.Join(NoteDealing(scratch, dealing), os.WriteFile(filepath.Join(scratch, StepStarted), nil, 0o600))
 }
 
 func prepareMpirun(l mpi.Launcher, args, launched []string, scratch string, inSlurm bool) ([]string, error) {
@@ -106,21 +105,14 @@ func prepareMpirun(l mpi.Launcher, args, launched []string, scratch string, inSl
 	return mpi.PlaceMpirun(l, args, launched[:n], nil, dir)
 }
 
-// mustUseStep reports whether a Slurm script's plain srun would start other ranks than the job's. With --launcher, the user vouches for them.
-func (s *site) mustUseStep() bool {
-	return s.launcher == mpi.Script && !s.Launcher && (s.Spares > 0 || s.Ranks > 1 || s.reserve != nil || len(s.Hosts) > 0) // a program of one rank needs no srun
-}
-
-func isUnplaced(variable string) bool {
+func IsUnplaced(variable string) bool {
 	return strings.HasPrefix(variable, "KEDGE_RUN="+rankenv.UnplacedPrefix)
 }
 
-// admitSet does for a watched program, which calls no agent, what agents do for an unplaced run.
-// Files on the nodes go back to their slots, and a rank elsewhere would silently lose its own, so there --launcher is not enough.
-func (s *site) admitSet(onNodes bool) error {
-	bySlot := onNodes && s.launcher == mpi.Script && s.inSlurm() && len(s.shape.Names) > 1
-	if (s.mustUseStep() || bySlot) && !hasNote(s.scratch, stepStarted) {
-		return rankenv.ErrUnplaced
-	}
-	return s.admitBlocks(onNodes)
+// HostfileVariable names the file that has each rank's host.
+const HostfileVariable = "KEDGE_HOSTFILE"
+
+// OwnHosts refuses a launcher that is told where to run.
+func OwnHosts(option, launcher string) error {
+	return errcode.New(errcode.Invalid, "kedge run chooses the hosts, so that spares can replace dead ones; remove %s from the arguments of %s", option, launcher)
 }
