@@ -27,7 +27,7 @@ So a guest asks the usher, and the usher answers from its next read, which serve
 The note that names the usher is then only a hint. Two ushers, a stale one or one of a deposed epoch give answers that are just as right.
 
 If no usher answers, each agent draws for a turn, so that about 4 read the store, and 4 times as many at each further miss. A lone agent among 2,048 therefore waits about 5 s, once, if the usher has died. Growth by 2 would make that 10 s.
-The rest between two misses is at least 20 of the store's answers, so a slow store gets a slower crowd. A store that takes no writes has no usher, and after five misses all read it, as they used to.
+Two draws are at least 20 of the store's answers apart, and [a rest grows to that](bugs/slow-first-read-delays-start.md), so a slow store gets a slower crowd. A store that takes no writes has no usher, and after five misses all read it, as they used to.
 
 Voters always read for themselves. So do all agents of a cluster of 32 or fewer, where the draw would cost more time than it saves.
 

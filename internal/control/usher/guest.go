@@ -19,7 +19,7 @@ const (
 	Crowd = 32
 	// If no usher answers, about so few agents read the store. At each further miss growth times as many do, since the others may be gone.
 	few, growth = 4, 4
-	// A rest after a miss outlasts what a new usher needs to begin: so many of the store's answers.
+	// A new usher needs so many of the store's answers to begin. No further agents are drawn meanwhile.
 	answersToBegin = 20
 	leastRest      = time.Second
 	mostRest       = 30 * time.Second
@@ -35,13 +35,14 @@ type Guest struct {
 	Credentials func(context.Context) (*tls.Config, error)
 
 	link    *rpc.Link
-	entry   *pb.Ledger // that the link has carried
-	failed  string     // the usher's address at the last miss
-	silent  bool       // it neither answered nor refused
-	latency time.Duration
+	entry   *pb.Ledger    // that the link has carried
+	failed  string        // the usher's address at the last miss
+	silent  bool          // it neither answered nor refused
+	latency time.Duration // of the last read of the usher's address
 
-	misses, doubts int
-	drawn, offered bool // since the last answer: its turn has come; it has tried to become the usher
+	waiting, drew  time.Time // since the first question that got no answer; the last draw
+	misses, doubts int       // that had a draw
+	drawn, offered bool      // since the last answer: its turn has come; it has tried to become the usher
 	chosen         bool
 }
 
@@ -58,17 +59,26 @@ func (g *Guest) Ask(ctx context.Context) (*pb.Sight, error) {
 	if g.nodes() <= Crowd || g.chosen || g.drawn {
 		return nil, ErrTurn
 	}
+	if g.misses == 0 {
+		g.waiting = time.Now()
+	}
 	sight, err := g.ask(ctx)
 	if err == nil {
 		g.misses, g.failed, g.offered = 0, "", false
 		return sight, nil
 	}
 	g.hangUp()
-	if g.drawn = !g.chosen && g.draw(&g.misses); g.drawn || g.chosen {
+	if !g.chosen && (g.misses == 0 || time.Since(g.drew) >= g.toBegin()) {
+		g.drawn, g.drew = g.draw(&g.misses), time.Now()
+	}
+	if g.drawn || g.chosen {
 		return nil, ErrTurn
 	}
 	return nil, err
 }
+
+// toBegin returns how long a new usher may need, if the store stays as slow as it last was.
+func (g *Guest) toBegin() time.Duration { return min(mostRest, answersToBegin*g.latency) }
 
 // draw counts one more round, and reports whether this agent is among those whose turn has come.
 func (g *Guest) draw(rounds *int) bool {
@@ -82,13 +92,14 @@ func (g *Guest) draw(rounds *int) bool {
 	return rand.N(g.nodes()) < turns
 }
 
-// Rest returns how long to wait after a miss, or 0. It grows with the store's slowness.
+// Rest returns how long to wait after a miss, or 0. It grows with the store's slowness. But one slow answer
+// may be the crowd's own doing, so a rest is also shorter than the wait has been so far.
 func (g *Guest) Rest() time.Duration {
 	if g.misses == 0 || g.chosen {
 		return 0
 	}
 	least := min(leastRest, timing.Of(g.nodes(), g.Hello.GetSettings()).Lag) // a few hundred more reads trouble no store
-	rest := min(mostRest, max(least, answersToBegin*g.latency))
+	rest := max(least, min(g.toBegin(), time.Since(g.waiting)/2))
 	return rest + rand.N(rest/2)
 }
 

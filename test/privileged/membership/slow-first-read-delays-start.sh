@@ -1,6 +1,6 @@
 #!/bin/bash
 # 64 agents start on a new store, which stands still for its first 2.5 s, as a real one may when a crowd arrives.
-# Wrong: an agent rests for twenty times its one slow read, so the last joins over 30 s after the cluster has formed.
+# Wrong: an agent rests long after its one slow read, so the last joins over 30 s after the cluster has formed.
 # Right: all have joined within 15 s of the first. With CONTROL=1 the store does not stand still.
 . "$(dirname "$0")/../../lib/lib.sh" own-network agents served
 serve_store --rate 100MB/s
