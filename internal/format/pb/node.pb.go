@@ -577,6 +577,7 @@ type Report struct {
 	Damage             []*Damage              `protobuf:"bytes,4,rep,name=damage,proto3" json:"damage,omitempty"`                                                          // listed until Orders.damage_seen covers it, and a copy here until it is mended or dropped
 	WantsStore         bool                   `protobuf:"varint,5,opt,name=wants_store,json=wantsStore,proto3" json:"wants_store,omitempty"`                               // a restore or a task has to read the store; see Orders.store_granted
 	OnlyTasksWantStore bool                   `protobuf:"varint,800,opt,name=only_tasks_want_store,json=onlyTasksWantStore,proto3" json:"only_tasks_want_store,omitempty"` // with wants_store: no rank waits for those reads
+	WantedBytes        int64                  `protobuf:"varint,801,opt,name=wanted_bytes,json=wantedBytes,proto3" json:"wanted_bytes,omitempty"`                          // with wants_store: the packed size of the bundles that it reads there
 	Usage              *Usage                 `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
 	Misfit             *Misfit                `protobuf:"bytes,20,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	LastCall           *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
@@ -663,6 +664,13 @@ func (x *Report) GetOnlyTasksWantStore() bool {
 		return x.OnlyTasksWantStore
 	}
 	return false
+}
+
+func (x *Report) GetWantedBytes() int64 {
+	if x != nil {
+		return x.WantedBytes
+	}
+	return 0
 }
 
 func (x *Report) GetUsage() *Usage {
@@ -3352,7 +3360,7 @@ const file_node_proto_rawDesc = "" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
 	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\x12+\n" +
-	"\x11durable_within_ms\x18\x90\x03 \x01(\x03R\x0fdurableWithinMs\"\xc4\x05\n" +
+	"\x11durable_within_ms\x18\x90\x03 \x01(\x03R\x0fdurableWithinMs\"\xe8\x05\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -3361,6 +3369,7 @@ const file_node_proto_rawDesc = "" +
 	"\vwants_store\x18\x05 \x01(\bR\n" +
 	"wantsStore\x122\n" +
 	"\x15only_tasks_want_store\x18\xa0\x06 \x01(\bR\x12onlyTasksWantStore\x12\"\n" +
+	"\fwanted_bytes\x18\xa1\x06 \x01(\x03R\vwantedBytes\x12\"\n" +
 	"\x05usage\x18\x06 \x01(\v2\f.kedge.UsageR\x05usage\x12%\n" +
 	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\x12,\n" +
 	"\tlast_call\x18( \x01(\v2\x0f.kedge.LastCallR\blastCall\x12!\n" +

@@ -92,9 +92,10 @@ type Bundle struct {
 	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"` // SHA-256 of the bundle's index
 	Ranks         []*Span                `protobuf:"bytes,3,rep,name=ranks,proto3" json:"ranks,omitempty"`
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Holders       []string               `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`    // at the commit: the owner, then one from each other domain, then any more
-	Floats        []*Floats              `protobuf:"bytes,10,rep,name=floats,proto3" json:"floats,omitempty"`     // only in its owner's report; the record has the sums
-	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"` // likewise, and only if it has rank 0
+	PackedBytes   int64                  `protobuf:"varint,81,opt,name=packed_bytes,json=packedBytes,proto3" json:"packed_bytes,omitempty"` // about what its file takes; 0 up to release 0.7.0. It only orders the work on the store
+	Holders       []string               `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`                              // at the commit: the owner, then one from each other domain, then any more
+	Floats        []*Floats              `protobuf:"bytes,10,rep,name=floats,proto3" json:"floats,omitempty"`                               // only in its owner's report; the record has the sums
+	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`                           // likewise, and only if it has rank 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +154,13 @@ func (x *Bundle) GetRanks() []*Span {
 func (x *Bundle) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Bundle) GetPackedBytes() int64 {
+	if x != nil {
+		return x.PackedBytes
 	}
 	return 0
 }
@@ -2742,12 +2750,13 @@ const file_record_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +
-	"\x06stride\x18\x03 \x01(\rR\x06stride\"\xd3\x01\n" +
+	"\x06stride\x18\x03 \x01(\rR\x06stride\"\xf6\x01\n" +
 	"\x06Bundle\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12!\n" +
 	"\x05ranks\x18\x03 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x18\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12!\n" +
+	"\fpacked_bytes\x18Q \x01(\x03R\vpackedBytes\x12\x18\n" +
 	"\aholders\x18\x05 \x03(\tR\aholders\x12%\n" +
 	"\x06floats\x18\n" +
 	" \x03(\v2\r.kedge.FloatsR\x06floats\x12+\n" +

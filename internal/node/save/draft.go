@@ -134,7 +134,8 @@ func (d *Draft) Seal(run string, seq uint64, step int64) error {
 	for _, s := range x.Shards {
 		counters = append(counters, d.captures[s.Rank].floats)
 	}
-	d.bundle = &pb.Bundle{Id: x.ID, Root: root, Ranks: ranks.Spans(x.Ranks()), Bytes: x.Bytes(), Floats: floats.Report(counters)}
+	_, packed := d.sizes()
+	d.bundle = &pb.Bundle{Id: x.ID, Root: root, Ranks: ranks.Spans(x.Ranks()), Bytes: x.Bytes(), PackedBytes: packed, Floats: floats.Report(counters)}
 	if x.Shard(0) != nil {
 		d.bundle.Versions = versions.In(x)
 	}

@@ -221,7 +221,7 @@ func (at *Attempts) commit(run *pb.Run, a *Attempt, t *timeline, ready func(*fle
 		}
 		b := p.Bundle
 		record.Versions = cmp.Or(record.Versions, b.Versions)
-		record.Bundles = append(record.Bundles, &pb.Bundle{Id: b.Id, Root: b.Root, Ranks: b.Ranks, Bytes: b.Bytes, Floats: b.Floats, Holders: at.copies.RankHolders(p.Node, b)})
+		record.Bundles = append(record.Bundles, &pb.Bundle{Id: b.Id, Root: b.Root, Ranks: b.Ranks, Bytes: b.Bytes, PackedBytes: b.PackedBytes, Floats: b.Floats, Holders: at.copies.RankHolders(p.Node, b)})
 	}
 	record.PinnedInOneRow = a.pin && inRowGivenUp(at, a)
 	// Bundles go round the store's directories by position, so this evens out their bytes.
