@@ -1,9 +1,11 @@
-# A slow last save misses the deadline
+# A slow last save missed the deadline
 
-Script: `test/privileged/deadline/slow-save-misses-deadline.sh`, which is expected to fail. A model found it.
+Script: `test/privileged/deadline/slow-save-misses-deadline.sh`. A model found it.
 
-**How it shows.** If a save takes much longer than the margin before a deadline, `kedge run` ends after it, where a scheduler would have killed it with its last checkpoint unsaved. In a long allocation that takes saves of over 3 minutes.
+**How it showed.** If a save took much longer than the margin before a deadline, `kedge run` ended after it, where a scheduler would have killed it with its last checkpoint unsaved. In a long allocation that took saves of over 3 minutes.
 
-**Cause.** The stop allows for the drains, one step and a fixed margin, and nothing for the last save, though Kedge has timed the saves.
+**Cause.** The stop allowed for the drains, one step and a fixed margin, and nothing for the last save.
 
-**Fix.** None has been tried yet. This one is proposed. Allow 1.5 times the measured save for each open one and for the last.
+**Fix.** The leader says how long the slowest node is at work on a save, and the stop allows 1.5 times that for each open save and for the last. [The lead before a deadline](../the-lead-before-a-deadline.md) has the design. `TestTheLeadIsTheSumOfWhatIsLeftToDo` has the sums.
+
+**Cost.** None while a save takes less than a third of the margin, which is 40 s in a long allocation. A job with slower saves stops sooner by up to half of a save more than it needs.

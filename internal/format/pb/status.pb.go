@@ -1572,6 +1572,7 @@ type RunStatus struct {
 	Waiting        bool                   `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                                       // its ranks wait for Kedge, and not for each other
 	Progress       int64                  `protobuf:"varint,41,opt,name=progress,proto3" json:"progress,omitempty"`                                     // changes as the bytes of its saves and restores move
 	SavesSinceStop uint32                 `protobuf:"varint,42,opt,name=saves_since_stop,json=savesSinceStop,proto3" json:"saves_since_stop,omitempty"` // as in RunReport, and the fewest that a node with ranks has seen
+	SaveMs         int64                  `protobuf:"varint,870,opt,name=save_ms,json=saveMs,proto3" json:"save_ms,omitempty"`                          // how long the slowest node is at work on one of its saves, without waits for earlier ones or for a drain; 0 if unknown
 	Newer          *Newer                 `protobuf:"bytes,210,opt,name=newer,proto3" json:"newer,omitempty"`
 	Restoring      *Restoring             `protobuf:"bytes,830,opt,name=restoring,proto3" json:"restoring,omitempty"`                                    // set while its ranks get the state that they begin from
 	RestoredUnixMs int64                  `protobuf:"varint,831,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"` // when they had it; 0 if that is not known
@@ -1724,6 +1725,13 @@ func (x *RunStatus) GetProgress() int64 {
 func (x *RunStatus) GetSavesSinceStop() uint32 {
 	if x != nil {
 		return x.SavesSinceStop
+	}
+	return 0
+}
+
+func (x *RunStatus) GetSaveMs() int64 {
+	if x != nil {
+		return x.SaveMs
 	}
 	return 0
 }
@@ -2463,7 +2471,7 @@ const file_status_proto_rawDesc = "" +
 	"\x04LOST\x10\x00\x12\n" +
 	"\n" +
 	"\x06MISSED\x10\x01\x12\v\n" +
-	"\aAWAITED\x10\x02\"\xeb\x04\n" +
+	"\aAWAITED\x10\x02\"\x85\x05\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -2485,7 +2493,8 @@ const file_status_proto_rawDesc = "" +
 	"skipDetail\x12\x18\n" +
 	"\awaiting\x18( \x01(\bR\awaiting\x12\x1a\n" +
 	"\bprogress\x18) \x01(\x03R\bprogress\x12(\n" +
-	"\x10saves_since_stop\x18* \x01(\rR\x0esavesSinceStop\x12#\n" +
+	"\x10saves_since_stop\x18* \x01(\rR\x0esavesSinceStop\x12\x18\n" +
+	"\asave_ms\x18\xe6\x06 \x01(\x03R\x06saveMs\x12#\n" +
 	"\x05newer\x18\xd2\x01 \x01(\v2\f.kedge.NewerR\x05newer\x12/\n" +
 	"\trestoring\x18\xbe\x06 \x01(\v2\x10.kedge.RestoringR\trestoring\x12)\n" +
 	"\x10restored_unix_ms\x18\xbf\x06 \x01(\x03R\x0erestoredUnixMs\"T\n" +

@@ -129,7 +129,7 @@ func TestTheDeadlineLeavesTimeForWhatTheStoreIsOwed(t *testing.T) {
 }
 
 func TestOneStalledDrainDoesNotCountForAllThatWait(t *testing.T) {
-	s := stopper{started: start, deadline: start.Add(12 * time.Hour), owed: 5, pins: 3}
+	s := stopper{started: start, deadline: start.Add(12 * time.Hour), workLeft: workLeft{owed: 5, pins: 3}}
 	s.measure(&pb.DrainStatus{LastTookMs: time.Hour.Milliseconds(), LastStallMs: (59 * time.Minute).Milliseconds()})
 	require.Equal(t, (time.Hour+8*time.Minute)*3/2+s.margin()/2, s.drainLead())
 }

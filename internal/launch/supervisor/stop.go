@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"syscall"
@@ -9,7 +8,6 @@ import (
 
 	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
@@ -32,13 +30,7 @@ type stopper struct {
 	allocationEnd *time.Time // as last seen
 	cutShort      bool       // that has moved earlier, as by a preemption
 
-	drainTakes time.Duration // 0 until one has been measured
-	unstalled  time.Duration // the same without its stall
-	pace       drainPace     // of the one under way
-	storeError string        // in the last status
-	pins       int           // that have yet to drain
-	owed       int           // other checkpoints that the last drain waits for
-	onDisks    bool          // a save does not wait for the store
+	workLeft
 
 	heir    string  // the allocation that waits for the job to stop, if any
 	keepers standby // that would take its last checkpoint
@@ -59,14 +51,7 @@ type stopper struct {
 // the longest that the job has gone without calling the library.
 func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) string {
 	s.follow(o)
-	s.noteStoreError(o.Status.GetStoreError())
-	s.measure(o.Status.GetDrain())
-	if o.Status != nil {
-		s.pins, s.owed = len(facts.UndrainedPins(o.Status)), facts.CountOwed(o.Status)
-		if s.sameNodes && !o.Status.Gathering && o.Status.Waiting == "" {
-			s.onDisks = facts.SavesOnDisks(o.Status)
-		}
-	}
+	s.takeStock(o.Status, run)
 	halt := o.Status.GetHaltUnixMs()
 	if o.Status != nil && s.earlierHalt == nil {
 		s.earlierHalt = &halt
@@ -97,6 +82,9 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 			s.reason += ", and the keepers of " + s.keepers.allocation + " stand by"
 		} else if s.drainTakes > 0 && !s.skipsDrain() {
 			s.reason += fmt.Sprintf(", and a drain takes %v", s.drainTakes.Round(time.Millisecond))
+		}
+		if s.endLead() > s.margin() {
+			s.reason += fmt.Sprintf(", with saves of %v", s.saveTakes.Round(time.Millisecond))
 		}
 		if s.pins > 0 {
 			s.reason += fmt.Sprintf(", with %s to drain first", health.Count(s.pins, "pin"))
@@ -142,60 +130,6 @@ func (s *stopper) follow(o Observation) {
 		s.cutShort = true
 	}
 	s.allocationEnd = new(o.AllocationEnd)
-}
-
-// skipsDrain reports whether the job may compute to the end. One pin drains no sooner if the job stops,
-// but a second would have to take turns with the job's new checkpoints.
-func (s *stopper) skipsDrain() bool { return s.onDisks && s.pins+s.owed < 2 }
-
-// due reports whether the deadline calls for a stop by then.
-func (s *stopper) due(at time.Time, step time.Duration) bool {
-	return !s.deadline.IsZero() && !at.Before(s.deadline.Add(-s.drainLead()-min(step, s.wait)-s.margin()))
-}
-
-func (s *stopper) noteStoreError(text string) {
-	s.pace.failed = s.pace.failed || text != "" && s.storeError == ""
-	s.storeError = text
-}
-
-// measure takes the longer of the last whole drain and the one under way. A new
-// leader knows of neither, so the figure is kept here.
-func (s *stopper) measure(d *pb.DrainStatus) {
-	takes := time.Duration(d.GetLastTookMs()) * time.Millisecond
-	projected, unstalled := s.pace.project(d)
-	if max(takes, projected) > 0 {
-		s.drainTakes = max(takes, projected)
-		s.unstalled = max(takes-time.Duration(d.LastStallMs)*time.Millisecond, unstalled, time.Millisecond)
-	}
-	// A store that takes the bytes at once and then syncs them shows no rate, but the drain takes at least as long as it has so far.
-	if d.GetBytesPerS() > 0 && d.BytesDone > d.Bytes/10 {
-		age := time.Duration(float64(d.BytesDone) / float64(d.BytesPerS) * float64(time.Second))
-		if age > cmp.Or(s.drainTakes, s.deadline.Sub(s.started)/10) {
-			s.drainTakes = age
-		}
-	}
-}
-
-func (s *stopper) margin() time.Duration { return min(waits.MaxMargin, s.deadline.Sub(s.started)/10) }
-
-// storeLead is how long before the deadline the drains of the pins, of what the store is owed, and of the last checkpoint
-// have to start. Other jobs share the store, so it allows half as much again as was measured.
-func (s *stopper) storeLead() time.Duration {
-	if s.skipsDrain() {
-		return s.margin() / 4 // for the last copies to reach the disks
-	}
-	unmeasured := s.deadline.Sub(s.started) / 10
-	allow := func(measured time.Duration) time.Duration { return cmp.Or(measured*3/2, unmeasured) }
-	// A stall makes one drain long and leaves many waiting, so it counts once.
-	forPins := time.Duration(s.pins) * allow(s.unstalled)
-	if s.unstalled == 0 { // they are draining, so a measure will come
-		forPins = min(forPins, max(4*unmeasured, time.Duration(s.pins)*s.drainTakes*3/2))
-	}
-	lead := allow(s.drainTakes) + forPins + time.Duration(s.owed)*s.unstalled*3/2
-	if s.drainTakes > 0 {
-		lead += s.margin() / 2
-	}
-	return lead
 }
 
 // late reports whether any more waiting would put the last drain at risk.

@@ -75,7 +75,7 @@ const (
 	IgnoredFor = 5 * time.Second
 	// SettleWait bounds the wait for the leader to hear that the ranks have gone.
 	SettleWait = 5 * time.Second
-	// MaxMargin covers the last save, and a scheduler whose clock runs ahead.
+	// MaxMargin covers the job's end, a last save of up to a third of it, and a scheduler whose clock runs ahead.
 	MaxMargin = 2 * time.Minute
 	// KeepersGrace lets keepers that stand by find a new leader, and offer themselves again.
 	KeepersGrace = 3 * AskTimeout

@@ -1,8 +1,8 @@
 #!/bin/bash
 # The link between two racks is thin, so a save takes 35 s, and the store is fast. No call is skipped, and Kedge has timed a save before the stop.
-# Wrong: the stop allows for a drain and a fixed margin (a tenth of the allocation, 2 minutes at most), and not for the last save. `kedge run` passes its deadline, where a scheduler kills it.
+# Wrong: the stop allows only for a drain and a fixed margin (a tenth of the allocation, 2 minutes at most), so `kedge run` passes its deadline, where a scheduler kills it.
 # Right (--deadline: "have the last checkpoint durable by then"): the job is stopped sooner. With CONTROL=1 the link is not thin.
-# Takes about 120 s.
+# Takes about 80 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-network local racks
 build periodic.c
 cluster up --rack-sizes 1,1 --plain-store --binary "$T/racked"

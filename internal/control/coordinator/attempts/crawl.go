@@ -32,6 +32,7 @@ func (at *Attempts) timePieces(a *Attempt) {
 		if _, known := a.times.done[p.Node]; !known && at.copies.Safe(p.Node, p.Bundle) {
 			a.times.done[p.Node], a.times.served[p.Node] = at.term.Since(a.times.called), at.serving(a, p.Node)
 			fleet.Notes[lastDone](p.Node).at = at.term.Now()
+			noteWork(p.Node, a.times)
 		}
 	}
 }

@@ -224,7 +224,7 @@ func (rp *Reporter) runStatus() *pb.RunStatus {
 		StartedUnixMs: run.StartedUnixMs, RestoredId: run.Restored, OpenAttempts: uint32(len(rp.attempts.Open())), Failed: rp.runs.Failed(),
 		Waiting: rp.awaited(), Progress: rp.attempts.Progress().Bytes() + rp.restores.Progress().Bytes(), SavesSinceStop: rp.runs.SavesSinceStop(),
 	}
-	s.Newer = rp.restores.Newer()
+	s.Newer, s.SaveMs = rp.restores.Newer(), attempts.TimeAtWork(rp.attempts).Milliseconds()
 	if k, done := rp.restores.First(); k != nil {
 		bytes := rp.Info(k).GetBytes()
 		s.Restoring = &pb.Restoring{Step: k.Record.Step, BytesDone: min(done, bytes), Bytes: bytes}
