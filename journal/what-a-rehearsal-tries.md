@@ -14,4 +14,4 @@ Only the chosen options were built.
 **Wrong turns.** The first search for files beside the directory found the directory's own parent, so every rehearsal gave 22, and all the open scripts passed. The older tests caught that.
 A program that takes Kedge's advice then never made its next call after the unsaved one, so the advice now says to.
 
-**Left.** In Slurm, and without a mount namespace, the killed node keeps its `/dev/shm`. A watched job's number of ranks is not checked, and its stopped runs are still compared only as far as both got.
+**Left.** In Slurm, and without a mount namespace, the killed node keeps its `/dev/shm`. A watched job's number of ranks is not checked, and in its stopped runs only [finished files](bugs/rehearse-cut-short-passes-longer-file.md) are compared to their ends.

@@ -6,5 +6,10 @@ Script: `test/e2e/rehearse/rehearse-cut-short-passes-longer-file.sh`. A model fo
 
 **Cause.** Runs that were stopped are compared only as far as both files go.
 
-**Still open.** Two rules were weighed, and neither was built. One compares in full a file that the unbroken run last changed before the last common checkpoint. But the resumed run may have got further, and rightly added to it.
-The other asks the same of both runs. But a buffered file is flushed at other lengths after a resume, so a right job could get `BAD RESTART`. A fix needs to know that the program has closed the file.
+**Fix.** A file is finished if neither run changed it after the last checkpoint that both have, each by its own clock. Such a file must have one length. If the resumed run's surplus repeats earlier bytes, the verdict is `BAD RESTART`. Any other surplus, or a lack, gives 22, since a buffer may be the cause. The verdict names each output that was compared only in part.
+
+Two rules had been weighed before. One asked only that the unbroken run had finished the file, but the resumed run may have got further. The other gave 20 for any other length, which a buffer could cause. It was thought that a fix must know of the file's close. It need not: a job that appends is right only if its rows are on disk by each checkpoint.
+
+**Test.** The script, and four cases of `TestExactNeedsEachFact`. The script failed before the fix.
+
+**Cost.** With `--checkpoints`, a job gets 22 if it writes a whole file anew as it resumes, and then keeps all later rows in a buffer until it is stopped.

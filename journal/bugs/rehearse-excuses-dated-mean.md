@@ -12,6 +12,4 @@ Scripts: `test/e2e/rehearse/rehearse-excuses-dated-mean.sh` and `rehearse-excuse
 
 **Cost.** A program that writes a step's named results after its checkpoint gets 22, whatever their names.
 
-**Still open for watched jobs,** as the second script shows. Take one model that writes `mean.5` just after set 5, and another that writes it some days later, and skips it after a resume.
-Both write the same files in the same order, in every run. Only the delay differs, and a limit on that would make the verdict depend on the machine's load.
-The first kind is common, and its user cannot change it, so the excuse stays. To date a set by its `--done` file would give that kind 22. Without `--done` no crash loses the file, since a set is saved only after two later ones are begun.
+Watched jobs [lost the same excuse later](rehearse-excuses-watched-mean.md).

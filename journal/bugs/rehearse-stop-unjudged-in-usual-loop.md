@@ -10,4 +10,4 @@ Script: `test/e2e/rehearse/rehearse-stop-unjudged-in-usual-loop.sh`. A model fou
 
 **Test.** The script, which failed before the fix. `rehearse-stop-refuses-counted-steps.sh` has the job that counts.
 
-**Cost.** A job that counts its checkpoints, asks for advice once between each two, and has as many after a stop as without one, is taken for one with steps of its own, and can be refused. The bug [remains with `--checkpoints`](rehearse-stop-unjudged-when-cut-short.md), and for a job that takes a checkpoint at every step before it asks for advice.
+**Cost.** A job that counts its checkpoints, asks for advice once between each two, and has as many after a stop as without one, is taken for one with steps of its own, and can be refused. A later fix [judges the stop with `--checkpoints` too](rehearse-stop-unjudged-when-cut-short.md).

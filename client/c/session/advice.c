@@ -28,7 +28,7 @@ int kedge_advise(kedge_t *k, unsigned *advice) {
   bool current = !k->session->posted || k->session->status_page->heard >= k->session->posted;
   kdg_read_status(k);
   if (k->session->published.stop) *advice = KEDGE_CHECKPOINT_NOW | KEDGE_STOP_NOW;
-  else if (kdg_rehearsing(k) || kdg_has_feigned(k)) *advice = KEDGE_CHECKPOINT_NOW; /* the clock would pick other steps in each run */
+  else if (kdg_rehearsing(k) || kdg_has_feigned(k)) *advice = kdg_rehearsal_advises(k) ? KEDGE_CHECKPOINT_NOW : 0;
   else if (current && k->session->published.due_ns && k->session->published.due_ns <= now.tv_sec * SECOND + now.tv_nsec) *advice = KEDGE_CHECKPOINT_NOW;
   return KEDGE_OK;
 }

@@ -47,6 +47,7 @@ void kdg_note_saved(kedge_t *k);
 
 /* rehearsal.c */
 bool kdg_must_await_stop(kedge_t *k);
+bool kdg_rehearsal_advises(const kedge_t *k);
 
 /* sigwatch.c */
 void kdg_post_sigwatch(const kedge_t *k);

@@ -69,6 +69,9 @@ bool kdg_must_await_stop(kedge_t *k) {
   return waits;
 }
 
+/* The clock would pick other steps in each run, so every call advises a checkpoint. One run does without one, to show what the job's steps count. */
+bool kdg_rehearsal_advises(const kedge_t *k) { return k->session->advices != 1 || !kdg_env("KEDGE_REHEARSAL_UNADVISED"); }
+
 /* Tells the rehearsal how a set-up has gone, in one line for each rank. */
 void kdg_note_set_up(const char *way, const char *note) {
   const char *path = kdg_env("KEDGE_REHEARSAL_SET_UPS");

@@ -21,7 +21,8 @@ type comparison struct {
 	differences          []difference
 	others               int      // equal files that nobody has named
 	due                  []string // outputs that the take must have got to
-	unequal              []string // files that agree as far as they go, but have other lengths in takes that stopped at the same call
+	unequal              []string // files that agree as far as they go, but have other lengths in takes that had got equally far with them
+	uneven               []string // outputs of which the takes have other lengths, so that only a part was compared
 	short, unreached     []string // outputs of which a stopped take has less, or nothing
 }
 
@@ -64,7 +65,7 @@ func (c comparison) String() string {
 
 func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 	stopped := unbroken.stopped || other.stopped
-	var reached time.Time // when the unbroken run was at the last checkpoint that both have
+	var reached, otherReached time.Time // when each run was at the last checkpoint that both have
 	var lengths []difference
 	theirs := map[string]checkpoint{}
 	for _, k := range other.checkpoints {
@@ -76,7 +77,7 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 		if !ok || k.at == "" || i+1 < len(unbroken.checkpoints) && unbroken.checkpoints[i+1].at == k.at {
 			continue
 		}
-		if reached = k.taken; len(k.items) > 0 {
+		if reached, otherReached = k.taken, twin.taken; len(k.items) > 0 {
 			c.checkpoints, c.differences = append(c.checkpoints, k.at), append(c.differences, k.against(twin)...)
 		}
 		// Runs that were stopped may have got unequally far, so their files' own lengths say nothing.
@@ -100,7 +101,11 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 		if extent == absent && due && (!stopped || !r.names.InSet(path)) {
 			how = "is missing"
 		}
-		if how == "" && unbroken.flushed && other.flushed && unbroken.end() == other.end() && unbroken.size(path) != other.size(path) {
+		uneven := how == "" && unbroken.size(path) != other.size(path)
+		finished := extent != absent && !r.names.InSet(path) && !unbroken.changed[path].After(reached) && !other.changed[path].After(otherReached)
+		if uneven && finished && repeatsFrom(filepath.Join(other.dir, path), unbroken.size(path)) {
+			how = fmt.Sprintf("repeats itself from byte %d, where it should end", unbroken.size(path)+1)
+		} else if uneven && (finished || unbroken.flushed && other.flushed && unbroken.end() == other.end()) {
 			c.unequal = append(c.unequal, path)
 		}
 		switch {
@@ -118,7 +123,10 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 			if extent == part {
 				c.short = append(c.short, path)
 			}
-		case extent == entire && !r.names.InSet(path):
+			if uneven {
+				c.uneven = append(c.uneven, path)
+			}
+		case extent == entire && !uneven && !r.names.InSet(path):
 			c.others++
 		}
 	}
@@ -170,6 +178,23 @@ func (k checkpoint) against(twin checkpoint) (differences []difference) {
 		}
 	}
 	return differences
+}
+
+// repeatsFrom reports whether the bytes at an offset of a file come earlier too. Rows that only another buffer has let out would not.
+func repeatsFrom(path string, offset int64) bool {
+	f, err := os.Open(path)
+	if err != nil {
+		return false // the file is then called unproven
+	}
+	defer f.Close()
+	const most = 4096
+	sample, _ := io.ReadAll(io.NewSectionReader(f, offset, min(most, offset)))
+	for at := int64(0); at < offset && len(sample) > 0; at += slabBytes {
+		if slab, _ := io.ReadAll(io.NewSectionReader(f, at, min(slabBytes+most, offset-at))); bytes.Contains(slab, sample) {
+			return true
+		}
+	}
+	return false
 }
 
 // extent is how much of a file another run has.

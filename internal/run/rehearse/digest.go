@@ -107,6 +107,7 @@ func (r *rehearsal) noteResume(ctx context.Context, location string, t *take, ke
 		return err
 	}
 	t.resumed, t.resume = true, resume{from: last.Step, taken: c.taken, cutTo: c.lengths, notFirst: len(all) > 1, kept: kept, logged: len(lines(t.log))}
+	t.stepRepeats = t.notFirst && all[len(all)-2].Step == last.Step
 	if date, err := os.Stat(filepath.Join(t.datesDir(), fmt.Sprint(last.Step))); err == nil {
 		t.taken = date.ModTime() // a record has only the first rank's call, by the leader's clock
 	}

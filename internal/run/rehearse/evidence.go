@@ -21,6 +21,7 @@ type resume struct {
 	logged      int                  // lines before the second leg
 	ranks       int                  // of its last checkpoint
 	notFirst    bool                 // there was one before it
+	stepRepeats bool                 // that one had the same step
 	readSet     bool                 // a watcher saw the program read a restored file
 	cutTo       map[string]int64     // the lengths that the restore gave the protected outputs
 	atKill      map[string]time.Time // the files that the first leg wrote
@@ -50,26 +51,27 @@ func (t *take) size(path string) int64 {
 // A crash a little earlier would have lost them.
 func (r *rehearsal) leftOver(resumed *take, outputs []string) []string {
 	return slices.DeleteFunc(slices.Clone(outputs), func(path string) bool {
-		return resumed.wroteItself(path) || r.names.InSet(path) || !resumed.atKill[path].After(resumed.taken) || r.goesWithSet(resumed, path)
+		return !r.outlasts(resumed, path) || r.goesWithSet(resumed, path)
 	})
 }
 
-// goesWithSet reports whether an output counts as written with the restored set. A watched program's user cannot have it write a step's results first.
-// The output must precede the next set, and the resumed job must write others of its series. It must also bear the set's label,
-// unless no crash can lose it: with labels and no --done, a set is saved only after the next.
+// outlasts reports whether a file follows the checkpoint, and only the killed job wrote it.
+func (r *rehearsal) outlasts(resumed *take, path string) bool {
+	return !resumed.wroteItself(path) && !r.names.InSet(path) && resumed.atKill[path].After(resumed.taken)
+}
+
+// goesWithSet reports whether no crash can lose an output that follows the restored set. With labels and no --done, a set is saved only after the next.
+// So the output must precede that one, and the resumed job must write others of its series.
 func (r *rehearsal) goesWithSet(resumed *take, path string) bool {
 	next, hasNext := r.unbroken.takenAfter(resumed.from)
-	if len(r.Watch.Restart) == 0 || !hasNext || !r.unbroken.changed[path].Before(next) {
+	if len(r.Watch.Restart) == 0 || r.Watch.Done != "" || !r.names.Labelled() || !hasNext || !r.unbroken.changed[path].Before(next) {
 		return false
 	}
-	// A checkpoint is dated by its last file, which may be the --done file. The set was begun sooner.
+	// A checkpoint is dated by its last file. The set was begun sooner.
 	for other, changed := range resumed.atKill {
 		if r.names.InSet(other) && changed.After(resumed.taken) && changed.Before(resumed.atKill[path]) {
 			return false
 		}
-	}
-	if savedLate := r.Watch.Done == "" && r.names.Labelled(); !savedLate && !labelIn(resumed.label).MatchString(path) {
-		return false
 	}
 	series := seriesOf(path)
 	return slices.ContainsFunc(resumed.written, func(other string) bool { return seriesOf(other) == series && resumed.added(other) })
@@ -88,6 +90,14 @@ func (t *take) takenAfter(step int64) (when time.Time, ok bool) {
 		}
 	}
 	return time.Time{}, false
+}
+
+// doneAdvice is for a watched program whose user cannot have it write a step's results first.
+func (r *rehearsal) doneAdvice() string {
+	if r.Watch.Done == "" {
+		return ""
+	}
+	return ". If it writes such a file just after each set, leave out --done, so that a set is not saved without it"
 }
 
 // wentOnAs is for sets with no label, whose steps count the program's renames. A backup reads a set too, so a read
@@ -119,7 +129,7 @@ func (r *rehearsal) lacking(c comparison, resumed *take) string {
 	}
 	if left := slices.Concat(r.leftOver(resumed, c.due), slices.DeleteFunc(slices.Clone(c.short), resumed.added)); len(left) > 0 {
 		return fmt.Sprintf("the resumed job did not write %s, which the job writes after step %d when it is not broken. "+
-			"Check that it keeps up its outputs, and writes those of a step before its checkpoint, or rehearse more checkpoints", some(slices.Compact(slices.Sorted(slices.Values(left)))), resumed.from)
+			"Check that it keeps up its outputs, and writes those of a step before its checkpoint, or rehearse more checkpoints%s", some(slices.Compact(slices.Sorted(slices.Values(left)))), resumed.from, r.doneAdvice())
 	}
 	for _, pattern := range r.Compare {
 		named := func(path string) bool { return matches([]string{pattern}, path) }
@@ -128,7 +138,7 @@ func (r *rehearsal) lacking(c comparison, resumed *take) string {
 		}
 	}
 	if len(c.unequal) > 0 {
-		return fmt.Sprintf("both runs stopped at the same call, but with other lengths of %s. A buffer that Kedge cannot flush, such as Python's, may be the cause, "+
+		return fmt.Sprintf("both runs had got equally far, but have other lengths of %s. The resume may lose or add rows, or a buffer that Kedge cannot flush, such as Python's, may be the cause, "+
 			"so rehearse without --checkpoints", some(c.unequal))
 	}
 	// A watched job's checkpoints have a rank for each watcher, and any job's may leave some ranks out.

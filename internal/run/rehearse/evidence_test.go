@@ -29,7 +29,7 @@ func newStory(t *testing.T) *story {
 		*each = &take{dir: t.TempDir(), changed: map[string]time.Time{}, checkpoints: []checkpoint{
 			{at: "step 40", taken: second(40), items: []item{{what: "x"}}, lengths: map[string]int64{"log": 4}}}}
 	}
-	s.rehearsal.unbroken = s.unbroken
+	s.rehearsal.unbroken, s.resumed.checkpoints[0].taken = s.unbroken, second(140)
 	s.resumed.resume = resume{from: 20, label: "20", taken: second(20), notFirst: true, readSet: true, atKill: map[string]time.Time{}}
 	for path, at := range map[string]int64{"history.15": 15, "history.20": 21, "history.25": 25, "restart.30": 30, "history.33": 33, "history.38": 38, "log": 34} {
 		s.write(s.unbroken, path, "1234", at)
@@ -97,7 +97,8 @@ func TestExactNeedsEachFact(t *testing.T) {
 		{"no read, but an earlier step would show", func(s *story) { s.resumed.readSet = false }, Exact, ""},
 		{"no read of the first set", func(s *story) { s.resumed.readSet, s.resumed.notFirst = false, false }, Unproven, "not seen to read"},
 		{"no read of a set with no step", func(s *story) { s.resumed.readSet, s.Watch.Restart = false, []string{"state"} }, Unproven, "not seen to read"},
-		{"an output of the restored set's own step", func(s *story) { s.nextSet(); s.notAgain("history.20"); s.Watch.Done = "done.{step}" }, Exact, ""},
+		{"an output that follows the --done file", func(s *story) { s.nextSet(); s.notAgain("history.20"); s.Watch.Done = "done.{step}" }, Unproven, "leave out --done"},
+		{"an output of the restored set's own step", func(s *story) { s.nextSet(); s.notAgain("history.20") }, Exact, "no crash can lose: history.20"},
 		{"the same, but within the next set", func(s *story) {
 			s.nextSet()
 			s.resumed.atKill["restart.30"], s.resumed.atKill["history.20"] = second(28), second(29)
@@ -139,7 +140,11 @@ func TestExactNeedsEachFact(t *testing.T) {
 			s.Compare = append(s.Compare, "result")
 			s.write(s.unbroken, "result", "1", 45)
 		}, Unproven, `any of "result"`},
-		{"an appended file that lags", func(s *story) { s.stop(); s.write(s.unbroken, "log", "123456", 45) }, Exact, ""},
+		{"an appended file that lags", func(s *story) { s.stop(); s.write(s.unbroken, "log", "123456", 45) }, Exact, "as far as both runs got: log"},
+		{"a finished file that has its rows twice", func(s *story) { s.stop(); s.write(s.resumed, "history.25", "123434", 125) }, BadRestart, "repeats itself from byte 5"},
+		{"one that has other rows too", func(s *story) { s.stop(); s.write(s.resumed, "history.25", "123456", 125) }, Unproven, "other lengths of history.25"},
+		{"one that lacks its last rows", func(s *story) { s.stop(); s.write(s.resumed, "history.25", "12", 125) }, Unproven, "other lengths of history.25"},
+		{"one that the resumed job got further with", func(s *story) { s.stop(); s.write(s.resumed, "history.25", "123434", 145) }, Exact, ""},
 		{"one that has stopped growing", func(s *story) { s.stop(); s.write(s.unbroken, "log", "123456", 45); s.notAgain("log") }, Unproven, "did not write log,"},
 		{"one that only the restore has changed", func(s *story) {
 			s.stop()

@@ -85,6 +85,7 @@ type rehearsal struct {
 	rest     leg      // of the job, after the kill
 	noisy    []string // the outputs that differ even between unbroken runs
 
+	stopUnproven  bool // the job asks for advice, but no resume from a stop was compared
 	sparesResults bool // a bare resume does without only the files that the job itself would delete
 }
 
@@ -187,7 +188,8 @@ func (r *rehearsal) judge(ctx context.Context) error {
 		return err
 	}
 	verdict := r.approve(c, unbroken, resumed)
-	if f, _ := errors.AsType[*finding](verdict); f.verdict != Exact {
+	f, _ := errors.AsType[*finding](verdict)
+	if f.verdict != Exact {
 		return verdict
 	} else if len(kills) > 1 {
 		first := resumed
@@ -205,6 +207,9 @@ func (r *rehearsal) judge(ctx context.Context) error {
 	}
 	if err := r.tryStop(ctx, whole); err != nil {
 		return err
+	}
+	if r.stopUnproven {
+		f.text += ". A resume from a stop is not proven"
 	}
 	return cmp.Or(r.tryStart(ctx, whole), verdict)
 }
@@ -358,6 +363,12 @@ func (r *rehearsal) approve(c comparison, unbroken, resumed *take) error {
 	}
 	if text += " and " + health.Count(len(c.outputs), "named file"); c.others > 0 {
 		text += ", and in " + health.Count(c.others, "other file")
+	}
+	if len(c.uneven) > 0 {
+		text += ". These were compared only as far as both runs got: " + some(c.uneven)
+	}
+	if kept := slices.DeleteFunc(slices.Clone(c.due), func(path string) bool { return !r.outlasts(resumed, path) }); len(kept) > 0 {
+		text += ". The resumed job did not write these, which no crash can lose: " + some(kept)
 	}
 	return found(Exact, "after a resume from step %d, the job equals the unbroken run in %s", resumed.from, text)
 }

@@ -20,6 +20,7 @@ func (r *rehearsal) tryStop(ctx context.Context, whole leg) error {
 	if !r.unbroken.asksAdvice {
 		return nil
 	}
+	r.stopUnproven = true
 	t, err := r.stopAt(ctx, "stopped", whole, 2)
 	if errors.Is(err, errGoesOn) {
 		r.Say(err.Error())
@@ -53,24 +54,45 @@ func (r *rehearsal) stopAt(ctx context.Context, name string, whole leg, advice i
 	if err != nil {
 		return nil, err
 	}
-	switch c = r.apartFromStop(c, t, advice); {
+	shifted, err := r.mayShift(ctx, name, c, t, advice)
+	if err != nil {
+		return nil, err
+	}
+	switch c = r.apartFromStop(c, t, shifted); {
 	case len(c.differences) > 0:
 		return nil, found(BadRestart, "after a stop at step %d, %s. It agreed when it resumed from its regular checkpoints, so they lack something that matters only between two, "+
 			"such as a running sum. Leave out what a stop itself changes, such as a count of checkpoints, with --ignore", t.from, c)
 	case len(c.outputs) == 0 && len(c.checkpoints) == 0:
 		r.Say(fmt.Sprintf("the job resumes from a stop at step %d, but has nothing to compare then; name its results with --compare, and let it finish", t.from))
 	default:
+		r.stopUnproven = false
 		r.Say(fmt.Sprintf("a resume from a stop at step %d agrees too", t.from))
 	}
 	return t, nil
 }
 
-// mayCount reports whether the job's steps may only count its checkpoints, as SCR's do. Steps in a row are the job's own if each call for advice
-// had one, as in a loop that takes the advice to checkpoint, and both runs came to their end at the same one.
-func (r *rehearsal) mayCount(t *take, advice int) bool {
+// mayShift reports whether the stop may have shifted all later checkpoints, and all that tells of them.
+// It does if the job counts from its last one, or if its steps only count them, as SCR's do.
+func (r *rehearsal) mayShift(ctx context.Context, name string, c comparison, t *take, advice int) (bool, error) {
 	all := r.unbroken.checkpoints
-	endsAlike := !t.stopped && !r.unbroken.stopped && t.end() == r.unbroken.end()
-	return all[1].step == all[0].step+1 && (all[0].bySCR || t.from != all[0].step+int64(advice) || !endsAlike)
+	switch {
+	case len(t.checkpoints) == 0 || !r.unbroken.saved(t.checkpoints[0].step):
+		return true, nil
+	case all[1].step != all[0].step+1 || t.stepRepeats:
+		return false, nil
+	case all[0].bySCR:
+		return true, nil
+	case t.from == all[0].step+int64(advice) && !t.stopped && !r.unbroken.stopped && t.end() == r.unbroken.end():
+		return false, nil // each call for advice had a step, and the stop has added none
+	case len(c.differences) == 0 && len(c.checkpoints) > 0:
+		return false, nil
+	}
+	// A rehearsal advises a checkpoint at every call, so a job's own steps come in a row too. Only those leave a gap where it advises none.
+	trial, err := r.take(ctx, name+"-unadvised", leg{kept: 2, held: true, unadvised: true})
+	if err != nil {
+		return false, err
+	}
+	return len(trial.checkpoints) < 2 || trial.checkpoints[1].step <= trial.checkpoints[0].step+1, nil
 }
 
 // renumbered returns the series of the files that a take wrote and the unbroken run did not.
@@ -85,9 +107,7 @@ func (r *rehearsal) renumbered(t *take) map[string]bool {
 }
 
 // apartFromStop takes out of a comparison what the stop itself has changed. It may leave files of its own, and move the last checkpoint.
-func (r *rehearsal) apartFromStop(c comparison, t *take, advice int) comparison {
-	// It shifts all later checkpoints, and all that tells of them, if the job counts from its last one, or if steps only count them.
-	shifted := r.mayCount(t, advice) || len(t.checkpoints) == 0 || !r.unbroken.saved(t.checkpoints[0].step)
+func (r *rehearsal) apartFromStop(c comparison, t *take, shifted bool) comparison {
 	// Runs that are cut short at other steps are alike only in the files to which they append.
 	uneven := (t.stopped || r.unbroken.stopped) && t.end() != r.unbroken.end()
 	named, renumbered := r.namedOutputs(r.unbroken), r.renumbered(t)

@@ -87,6 +87,8 @@ type leg struct {
 	env   []string
 	// bare resumes as a campaign may have to: after the loss of a node, and with no file of its set that the checkpoint lacks.
 	bare bool
+	// unadvised has no checkpoint advised at the first call for advice that follows its first one.
+	unadvised bool
 	// crashAfter has the ranks of its first launch crash after so many checkpoints. The other fields are then for the relaunch.
 	crashAfter int
 }
@@ -121,6 +123,9 @@ func (r *rehearsal) take(ctx context.Context, name string, legs ...leg) (*take, 
 	}
 	if legs[0].end == stop {
 		extent = "with a stop between two checkpoints"
+	}
+	if legs[0].unadvised {
+		extent = "with one checkpoint fewer advised, to see whether its steps only count them"
 	}
 	r.Say(fmt.Sprintf("running the job %s; its log is %s", extent, t.log))
 	err = r.atVenue(ctx, name, func(v venue) error {
@@ -223,6 +228,9 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	l.env = append(slices.Clip(l.env), "KEDGE_REHEARSAL_SET_UPS="+t.setUpsFile())
 	if l.crashAfter > 0 {
 		l.env = append(l.env, fmt.Sprint("KEDGE_REHEARSAL_CRASH_AFTER=", l.crashAfter), "KEDGE_REHEARSAL_CRASH_CUE="+crashCue)
+	}
+	if l.unadvised {
+		l.env = append(l.env, "KEDGE_REHEARSAL_UNADVISED=1")
 	}
 	adviceCue := t.dir + ".cue-advice"
 	defer os.Remove(adviceCue)

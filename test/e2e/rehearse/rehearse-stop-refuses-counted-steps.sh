@@ -25,7 +25,10 @@ int main(void) {
 }
 M
 build "$T/model.c" job/model
-timeout -k 10 200 "$K" rehearse --compare result -- ./model >"$T/rehearsal" 2>&1; status=$?
-cat "$T/rehearsal"
-[ $status = 0 ] || wrong "status $status for a right program: $(grep -m1 -E 'BAD|PROVEN' "$T/rehearsal")"
+for extent in '--compare result' '--checkpoints 4'; do
+  timeout -k 10 200 "$K" rehearse $extent -- ./model >"$T/rehearsal" 2>&1; status=$?
+  cat "$T/rehearsal"
+  [ $status = 0 ] || wrong "status $status for a right program, with $extent: $(grep -m1 -E 'BAD|PROVEN' "$T/rehearsal")"
+done
+grep -q 'EXACT.*stop is not proven' "$T/rehearsal" || wrong "the verdict does not say that nothing was compared after the stop"
 right "the rehearsal said EXACT"
