@@ -16,4 +16,4 @@ Script: `test/e2e/set-up/nested-same-key-never-ends.sh`. A model found it, as a 
 | Compare the depths of the stack | Go moves a caller between threads. |
 | Refuse one key twice in a row | Two parts of a model may well both pass `NULL`. |
 
-**Cost.** The inner call still gives `KEDGE_OK`, so the outer body goes on to its end without the inner one's results. It runs 16 times before the error, and there is no error if it leaves the inner loop out from its second time on. A program with over 16 set-ups in a row under one key must give them keys of their own.
+**Cost.** The inner call still gives `KEDGE_OK`, so the outer body goes on to its end without the inner one's results. It runs 16 times before the error, or [sooner](nested-same-key-is-skipped.md) if it leaves the inner loop out. A program with over 16 set-ups in a row under one key must give them keys of their own.

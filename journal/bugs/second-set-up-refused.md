@@ -8,4 +8,4 @@ Script: `test/e2e/set-up/second-set-up-refused.sh`. A model found it, as a teste
 
 **Fix.** That rule is gone. Only the limit of 16 in a row ends such loops.
 
-**Cost.** Nested loops with one key and a variable each now fail after 16 rounds, and not after one. `nested-same-key-never-ends.sh` asked for one round, which no rule can give without refusing this program, so it now allows 16, as it did for a shared variable. The [open bug](nested-same-key-is-skipped.md) of an inner loop that runs only once now covers such loops too, as it did in 0.7.0.
+**Cost.** Nested loops with one key and a variable each now fail after 16 rounds, and not after one. `nested-same-key-never-ends.sh` asked for one round, which no rule can give without refusing this program, so it now allows 16, as it did for a shared variable. An inner loop that runs only once needed [another rule](nested-same-key-is-skipped.md).

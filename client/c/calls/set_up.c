@@ -21,7 +21,7 @@ static void describe_state(const kedge_t *k, unsigned flags, char state[REASON_B
 
 /* An inner set-up with the outer one's key passes for that one's end, and the outer loop's next call for a new set-up.
  * See journal/bugs/nested-same-key-never-ends.md. */
-static int check_not_begun_anew(kedge_t *k, const char *key) {
+static int check_not_begun_anew(kedge_t *k, const char *key, uint64_t place) {
   struct turns *t = &k->memos->turns;
   if (*k->fields->stray)
     return kdg_fail(k, KEDGE_EINVAL, "field \"%s\" was named outside any loop; name it in a loop, and begin no set-up inside another", k->fields->stray);
@@ -29,8 +29,18 @@ static int check_not_begun_anew(kedge_t *k, const char *key) {
   if (repeats && t->in_a_row == MOST_SET_UPS)
     return kdg_fail(k, KEDGE_EINVAL, "the set-up \"%.200s\" began again, as it does if another with that key is inside it; "
                     "give each set-up a key of its own, and begin none inside another", key);
-  *t = (struct turns){.calls = kdg_tally(k).calls, .in_a_row = repeats ? t->in_a_row + 1 : 1};
+  *t = (struct turns){.calls = kdg_tally(k).calls, .in_a_row = repeats ? t->in_a_row + 1 : 1, .begun_at = place, .cut_at = repeats ? t->cut_at : 0};
   return KEDGE_OK;
+}
+
+/* A call that ends the set-up which it began is a loop's condition. So whatever ended an earlier one of its set-ups was inside that loop. */
+static void check_not_cut_short(kedge_t *k, const char *key, uint64_t place) {
+  struct turns *t = &k->memos->turns;
+  if (k->fields->failure) return; /* the program may end a loop that has failed from anywhere */
+  if (place != t->begun_at && !t->cut_at) t->cut_at = t->begun_at;
+  else if (place == t->begun_at && place == t->cut_at)
+    kdg_fail_loop(k, kdg_fail(k, KEDGE_EINVAL, "the set-up \"%.200s\" had another with that key inside it, which was skipped; "
+                              "give each set-up a key of its own, and begin none inside another", key));
 }
 
 static int begin_set_up(kedge_t *k, const char *key, unsigned flags) {
@@ -72,15 +82,20 @@ static int refuse_inner_set_up(kedge_t *k, const char *key) {
   return kdg_fail(k, KEDGE_EINVAL, "%s", why);
 }
 
-int kedge_setting_up(kedge_t *k, const char *key, unsigned flags, int *result) {
+int(kedge_setting_up)(kedge_t *k, const char *key, unsigned flags, int *result) { return kedge_setting_up_at(k, key, flags, result, "", 0); }
+
+int kedge_setting_up_at(kedge_t *k, const char *key, unsigned flags, int *result, const char *file, int line) {
+  uint64_t place = kdg_hash(0, file) + ((uint64_t)line << 48) + (uintptr_t)result; /* Fortran has only the last */
   int code = kdg_have_fields(k);
   bool ending = !code && kdg_is_setting_up(k);
   if (!key) key = "";
-  if (ending) code = k->fields->cancelled || k->memos->key == kdg_hash(0, key) ? kdg_end_set_up(k) : refuse_inner_set_up(k, key);
+  bool own = ending && (k->fields->cancelled || k->memos->key == kdg_hash(0, key));
+  if (own) check_not_cut_short(k, key, place);
+  if (ending) code = own ? kdg_end_set_up(k) : refuse_inner_set_up(k, key);
   if (!code && !ending) code = kdg_check_no_loop(k, "kedge_setting_up");
   if (!code && (flags & ~(unsigned)KEDGE_ANY_STEP)) code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_ANY_STEP or 0", flags);
   if (!code && !ending) code = begin_memos(k);
-  if (!code && !ending) code = check_not_begun_anew(k, key);
+  if (!code && !ending) code = check_not_begun_anew(k, key, place);
   if (!code && !ending) code = begin_set_up(k, key, flags);
   bool looping = !code && !ending;
   if (result) *result = looping ? KEDGE_EINVAL : code; /* for a program that leaves the loop */

@@ -54,6 +54,8 @@ struct memos {
   struct turns {
     uint64_t calls;    /* of checkpoints, before the last set-up */
     uint32_t in_a_row; /* set-ups with its key, and no checkpoint between */
+    uint64_t begun_at; /* the place of the call that began the last of those */
+    uint64_t cut_at;   /* and the first one that a call in another place ended, or 0 */
   } turns;
   struct draft draft;
   struct recalled recalled;
