@@ -8,4 +8,4 @@ Script: `test/e2e/set-up/python-loaded-file-unseen.sh`. A model found it, as a t
 
 **Fix.** It also sums every module that the collector knows, and the module of every function, which may outlive it. A set-up may load a module and drop it again, so while one computes, Kedge lists the files whose code Python's two file loaders fetch. An audit hook would see those too, but it cannot be removed, and would slow every later call of `id`.
 
-**Cost.** The first set-up lists the interpreter's objects twice as it begins, and each one that computes does so as it ends. A file that is run with `exec` or `runpy` may leave no trace, so the manual counts it as an input file. The same goes for values that were copied from a module which was freed before the set-up.
+**Cost.** The first set-up lists the interpreter's objects twice as it begins, and each one that computes does so as it ends. A file that is run with `exec` or `runpy` may leave no trace, so the manual counts it as an input file. Modules that were freed or frozen needed [another fix](python-loaded-case-unseen.md).

@@ -2,25 +2,23 @@
 
 from __future__ import annotations
 
-import contextlib
 import ctypes
 import hashlib
 import os
-import re
 import stat
 import sys
 import time
 import zipimport
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from importlib.machinery import SourceFileLoader, SourcelessFileLoader
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
-from . import _core, _fields
+from . import _core, _fields, _loads
 from ._errors import InvalidError
 from ._handle import Handle
-from ._objects import instances_of
+from ._objects import frozen_instances_of, instances_of
 from ._place import Block, Same
 from ._saved import Saved
 
@@ -46,7 +44,7 @@ class SetUps:
                 self._sum = _sum_of(self._summed)
             except _UnsummedError as error:  # no memo has the empty sum
                 self._why_unsummed = str(error)
-        whole_key = _core.text(f"{self._sum} {key}")
+        whole_key = _core.text(f"{self._sum} {_loads.sum_by_path()} {key}")
         if not lib.kedge_setting_up(handle, whole_key, flags, code):
             handle.check(code.value)
         self._under_way = True
@@ -66,7 +64,7 @@ class SetUps:
         return {name: saved[name] for name in saved}
 
     def _remember(self, compute: Callable[[], Mapping[str, object]], summed: set[str]) -> dict[str, Any]:
-        with _listing_loads() as loaded:
+        with _loads.listing() as loaded:
             values = compute()
         if isinstance(values, Mapping) and any(isinstance(value, (Block, Same)) for value in values.values()):
             raise InvalidError("a set-up serves only the same ranks; give its values without Block or Same")
@@ -74,7 +72,7 @@ class SetUps:
             self._lib.kedge_set_up_unsummed(self._handle, _core.reason(self._why_unsummed))
         fields = _fields.of_state(values)
         self._handle.check(self._lib.kedge_packed_fields(self._handle, fields.pack()))
-        for file in sorted((_own_modules() | set(filter(_is_own, loaded))) - summed):
+        for file in sorted((_own_modules() | loaded) - summed):
             self._lib.kedge_set_up_loaded(self._handle, _core.text(file))
         return dict(values)
 
@@ -83,24 +81,22 @@ class _UnsummedError(Exception):
     """Nothing shows which code a module was loaded from."""
 
 
-def _is_own(file: str) -> bool:
-    prefixes = "|".join(re.escape(prefix.rstrip("/")) for prefix in (sys.prefix, sys.base_prefix))
-    return not re.match(rf"({prefixes})/lib(64)?/python\d[^/]*/", file)
-
-
 def _is_python(file: str, loader: object) -> bool:
     return file.endswith((".py", ".pyc")) or issubclass(type(loader), (SourceFileLoader, SourcelessFileLoader))
 
 
 def _namespaces() -> list[dict[str, Any]]:
     """A module that is loaded by its path need not be in sys.modules, and its functions may outlive it."""
-    found = {id(function.__globals__): function.__globals__ for function in list(instances_of(FunctionType))}
+    modules = list(instances_of(ModuleType))
+    frozen = [] if any(module is os for module in modules) else frozen_instances_of(ModuleType, FunctionType)
+    functions = [*list(instances_of(FunctionType)), *(each for each in frozen if type(each) is FunctionType)]
+    found = {id(function.__globals__): function.__globals__ for function in functions}
     found = {  # runpy leaves no spec, and a name that may be relative to an earlier directory
         key: members
         for key, members in found.items()
         if members.get("__spec__") is not None or os.path.isabs(str(members.get("__file__")))
     }
-    for module in [*list(sys.modules.values()), *list(instances_of(ModuleType))]:  # the second lacks those of gc.freeze
+    for module in [*list(sys.modules.values()), *modules, *frozen]:
         if issubclass(type(module), ModuleType):
             members = object.__getattribute__(module, "__dict__") or {}  # a plain look would load a lazy one
             if type(module) is ModuleType or os.path.isabs(str(members.get("__file__"))):
@@ -112,31 +108,12 @@ def _own_modules() -> set[str]:
     """Returns their files, or the archives that hold them."""
     if "KEDGE_MEMO" not in os.environ:  # nothing is remembered
         return set()
-    files, main = set(), getattr(sys.modules.get("__main__"), "__dict__", None)
+    files, main = _loads.imported(), getattr(sys.modules.get("__main__"), "__dict__", None)
     for members in _namespaces():
         file, loader = members.get("__file__"), members.get("__loader__")
-        if isinstance(file, str) and (members is main or (_is_python(file, loader) and _is_own(file))):
+        if isinstance(file, str) and (members is main or (_is_python(file, loader) and _loads.is_own(file))):
             files.add(loader.archive if isinstance(loader, zipimport.zipimporter) else file)
     return files
-
-
-@contextlib.contextmanager
-def _listing_loads() -> Iterator[set[str]]:
-    """A set-up may load a module and let go of it. An audit hook would see that too, but could never be removed."""
-    files: set[str] = set()
-
-    def listing(get_code: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
-        def listed(loader: Any, fullname: str) -> Any:
-            files.add(os.path.abspath(loader.path))
-            return get_code(loader, fullname)
-
-        return listed
-
-    with contextlib.ExitStack() as undo:
-        for kind in SourceFileLoader, SourcelessFileLoader:
-            undo.callback(setattr, kind, "get_code", kind.get_code)
-            type.__setattr__(kind, "get_code", listing(kind.get_code))
-        yield files
 
 
 def _process_began() -> float:
