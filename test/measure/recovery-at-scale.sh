@@ -2,9 +2,9 @@
 # Strikes a job on many real agents again and again, and gives Kedge's own share of each recovery: from the fault until every rank has its
 # bytes, less the launch. Noticing is by this script's clock, and the later stages by `kedge status`. It needs root.
 #
-#   NODES    agents in racks of 32, each with one rank of 16 KiB: 288. Three racks are spares. Allow a core for every 64.
+#   NODES    agents in racks of 32, each with one rank of 16 KiB: 288. 96 are spares, in one rack. Allow a core for every 64.
 #   FAULTS   in their order: "killed silent killed-rack silent-rack frozen". A silent node's packets are dropped, and a frozen one's kernel answers.
-#            "silent-leader-rack" and its like strike the leader's. That has ranks only once another rack has been lost.
+#            "silent-leader-rack" and its like must follow the loss of a rack. They strike the leader, and the spares beside it that have taken that rack's place.
 #            With "late", two nodes stand still for a moment, so that the leader bears more silence from then on.
 # shellcheck disable=SC1091,SC2154 # like the script tests, it has their library and a directory of its own
 . "$(dirname "$0")/../lib/lib.sh" own-network local
@@ -41,12 +41,12 @@ for fault in ${FAULTS:-killed silent killed-rack silent-rack frozen}; do
     continue
   fi
   sleep "10.$RANDOM"
-  domain=rack$((++rack))
+  chosen="n['hello']['domain'] == 'rack$((++rack))'"
   if [[ $fault == *leader* ]]; then
     sleep "10.$RANDOM" # the nodes stand by the next
-    domain=$(ask status "[n['hello']['domain'] for n in j['nodes'] if n['hello']['name'] == j['leader']][0]")
+    chosen="n['hello']['name'] == j['leader'] or n['connected'] and n['hello']['domain'] == 'rack$((working / 32))'"
   fi
-  victims=$(ask status "'|'.join(n['hello']['name'] for n in j['nodes'] if n['hello']['domain'] == '$domain')")
+  victims=$(ask status "'|'.join(n['hello']['name'] for n in j['nodes'] if $chosen)")
   [[ $fault == *-rack ]] || victims=${victims%%|*}
   mapfile -t pids < <(processes "$victims")
   [[ $fault != silent* ]] || power_cut "${pids[@]}" | nft -f -
@@ -54,7 +54,7 @@ for fault in ${FAULTS:-killed silent killed-rack silent-rack frozen}; do
   kill -STOP "${pids[@]}"
   [[ $fault != killed* ]] || kill -KILL "${pids[@]}"
   await has_saved $((++saves))
-  noticed=$(date -d "$(tail -n +$((lines + 1)) job.log | grep -m1 '^kedge run:' | cut -d' ' -f3)" +%s.%N)
+  noticed=$(date -d "$(tail -n +$((lines + 1)) job.log | grep '^kedge run: [^ ]* lost ' | tail -n 1 | cut -d' ' -f3)" +%s.%N)
   echo "$fault: $(ask status "(lambda s: 'own %.2f: noticing %.2f, replacing %.2f, choosing %.2f, reading %.2f; launch %.2f' % (
     $noticed - $struck + s['replacing'] + s['choosing'] + s['reading'], $noticed - $struck, s['replacing'], s['choosing'], s['reading'], s['starting']))(
     {s['account']: s['ms'] / 1000 for s in j['runtime']['last_recovery']})"); saved after $(awk -v t="$struck" 'END { printf "%.2f", $1 - t }' saved)" >>figures
