@@ -54,7 +54,7 @@ for fault in ${FAULTS:-killed silent killed-rack silent-rack frozen}; do
   kill -STOP "${pids[@]}"
   [[ $fault != killed* ]] || kill -KILL "${pids[@]}"
   await has_saved $((++saves))
-  noticed=$(date -d "$(tail -n +$((lines + 1)) job.log | grep '^kedge run: [^ ]* lost ' | tail -n 1 | cut -d' ' -f3)" +%s.%N)
+  noticed=$(date -d "$(tail -n +$((lines + 1)) job.log | grep -m1 '^kedge run:' | cut -d' ' -f3)" +%s.%N)
   echo "$fault: $(ask status "(lambda s: 'own %.2f: noticing %.2f, replacing %.2f, choosing %.2f, reading %.2f; launch %.2f' % (
     $noticed - $struck + s['replacing'] + s['choosing'] + s['reading'], $noticed - $struck, s['replacing'], s['choosing'], s['reading'], s['starting']))(
     {s['account']: s['ms'] / 1000 for s in j['runtime']['last_recovery']})"); saved after $(awk -v t="$struck" 'END { printf "%.2f", $1 - t }' saved)" >>figures
