@@ -16,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/control/cluster"
 	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/node/agent"
@@ -44,7 +45,7 @@ func (f *intervalFlag) Set(text string) error {
 
 func init() {
 	c, surveyed, seat := agent.Defaults(), false, ""
-	var tethered windup.TetheredAgent
+	var tethered windup.Agent
 	cmd := &cobra.Command{
 		Use:   "agent --store PATH_OR_URL",
 		Short: "Run this node's agent",
@@ -71,6 +72,8 @@ from --topology, or from Slurm's topology.`,
 			c.Signals = signals
 			ctx, end := context.WithCancel(cmd.Context())
 			defer end()
+			c.Departure = cluster.NewDeparture()
+			tethered.Store, tethered.Name, tethered.Diskless, tethered.Departure = c.Store, c.Name, c.Diskless, c.Departure
 			// Slurm begins a cancel or a preemption's grace time with SIGTERM to every step, and the job has yet to save and drain.
 			if c.Tethered && strings.HasPrefix(c.Allocation, "slurm-") {
 				signal.Ignore(agent.Endings...) // so that main does not hear them
@@ -81,7 +84,7 @@ from --topology, or from Slurm's topology.`,
 				asked, stop := signal.NotifyContext(ctx, syscall.SIGTERM)
 				defer stop()
 				context.AfterFunc(asked, func() {
-					windup.AwaitIdle(ctx, c.Store, c.Allocation)
+					tethered.AwaitIdle(ctx)
 					end()
 				})
 			}
@@ -97,7 +100,6 @@ from --topology, or from Slurm's topology.`,
 			}
 			if c.Tethered {
 				go func() {
-					tethered.Store, tethered.Allocation, tethered.Name, tethered.Diskless = c.Store, c.Allocation, c.Name, c.Diskless
 					tethered.HoldRope(ctx, cmd.InOrStdin(), c.Briefing)
 					end()
 				}()

@@ -56,6 +56,7 @@ const (
 func Run(ctx context.Context, config Config, node Node) error {
 	config.Hello.Incarnation = rand.Uint64() | 1
 	config.Clock = cmp.Or(config.Clock, &tick.Job)
+	config.Departure = cmp.Or(config.Departure, NewDeparture())
 	records, err := openRecords(config.Dir, config.Log)
 	if err != nil {
 		return err

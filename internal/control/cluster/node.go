@@ -42,6 +42,8 @@ type Config struct {
 	// Compare, if set, is called at each heartbeat with the median of what it has returned on all nodes: the
 	// seconds a byte of their copies to partners. Each is 0 if there is none. It must not block.
 	Compare func(median float64) (own float64)
+	// Departure, if set, is how the agent asks whether it may end.
+	Departure *Departure
 	// Widen, if set, gives the process all of its threads until end.
 	Widen func() (end func())
 	Log   *slog.Logger

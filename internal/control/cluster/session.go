@@ -99,6 +99,7 @@ func (s *session) report() *pb.Up {
 	s.last = s.node.Report()
 	ids, unsynced := s.records.list()
 	up := &pb.Up{Report: s.last, Records: ids, Unsynced: unsynced, Fence: s.fence.Load(), Confirm: s.confirm.Load(), Paused: s.vigil.doubts.Load() > 0, Notices: s.records.keptNotices()}
+	s.Departure.addTo(up)
 	s.reporter.Shorten(up)
 	return up
 }
@@ -118,6 +119,7 @@ func (s *session) send(ctx context.Context, failed string) {
 			return
 		case <-s.node.Changed():
 		case <-s.records.changed:
+		case <-s.Departure.asked:
 		case <-s.news:
 		}
 		s.sending.Lock()
@@ -170,6 +172,7 @@ func (s *session) receive() (served bool, err error) {
 		s.pulse.heard()
 		s.pulse.expect(s.pace().Heartbeat)
 		s.words.Add(1)
+		s.Departure.hear(down)
 		if s.link.Address == s.Hello.ControlAddress {
 			s.drift(0, disconnected|unheard)
 		} else {

@@ -29,7 +29,7 @@ func (c *Coordinator) restless() bool {
 
 // idle reports whether nothing is under way, and no node is away or sick, so that only slow chores go by the clock.
 func (c *Coordinator) idle() bool {
-	working := len(c.tasks.All()) > 0 || c.cat.Drain.Id != 0 || c.cat.HasDonors() || c.cat.Shrinks()
+	working := len(c.tasks.All()) > 0 || c.cat.Drain.Id != 0 || c.cat.HasDonors() || c.cat.Shrinks() || c.fleet.Departures.Any()
 	return !working && !c.fleet.AnyAbsent() && !slices.ContainsFunc(c.fleet.Live(), func(n *fleet.Node) bool { return c.fleet.Sick(n) || c.tasks.IsGranted(n) })
 }
 

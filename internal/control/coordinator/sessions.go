@@ -37,6 +37,7 @@ func (c *Coordinator) takeReport(n *fleet.Node, up *pb.Up, now time.Time) {
 	last, before, troubled := n.Up(), n.StateBytes(), n.DiskTrouble()
 	c.copies.TakeChanges(n, c.fleet.Hear(n, up, now))
 	c.copies.Caches.Take(n, up.Report.GetCached())
+	c.fleet.Departures.Hear(n, up.Leaving)
 	c.recaller.Take(n, up.Report.GetMemos())
 	if last != nil {
 		c.tasks.CountStoreUse(n, last.Report.GetUsage(), up.Report.GetUsage())
@@ -68,6 +69,7 @@ func (c *Coordinator) Part(session uint64, ended bool, now time.Time) {
 	if n := c.fleet.InSession(session); n != nil {
 		c.copies.RemoveCopies(n, n.Up().Report.GetHoldings())
 		c.copies.Caches.Take(n, nil)
+		c.fleet.Departures.Hear(n, nil)
 		c.fleet.Disconnect(n, c.onEpochClock(now))
 		c.triage.NoteParting(n, ended)
 		c.tasks.Orphan(n)

@@ -37,6 +37,9 @@ func Of(nodes int, settings *pb.Settings) Pace {
 	return Pace{Heartbeat: max(heartbeat, set), Lag: max(Glance, lag, set), Hail: max(4*Glance, 3*lag, 5*set-Glance)}
 }
 
+// LauncherLost is how long the agents hear nothing of `kedge run` before they end its job. It has missed six beats by then.
+const LauncherLost = 30 * time.Second
+
 // Finding failures.
 
 // Patience is how long a word may be overdue before its session ends.

@@ -44,6 +44,7 @@ type Up struct {
 	Changes       *UpChanges             `protobuf:"bytes,160,opt,name=changes,proto3" json:"changes,omitempty"`                    // if set, it stands for records and the report's holdings
 	Bringing      uint32                 `protobuf:"varint,161,opt,name=bringing,proto3" json:"bringing,omitempty"`                 // with hello: so many messages follow that have only a part of inherited
 	Standby       bool                   `protobuf:"varint,162,opt,name=standby,proto3" json:"standby,omitempty"`                   // alone: the link will be silent until the node needs a new leader
+	Leaving       *Leaving               `protobuf:"bytes,170,opt,name=leaving,proto3" json:"leaving,omitempty"`                    // with a report; unset while the agent stays
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +203,13 @@ func (x *Up) GetStandby() bool {
 		return x.Standby
 	}
 	return false
+}
+
+func (x *Up) GetLeaving() *Leaving {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
 }
 
 // UpChanges and DownChanges are since the session's last message of their kind. A session starts with empty lists.
@@ -389,11 +397,12 @@ type Down struct {
 	Forget        []uint64               `protobuf:"varint,8,rep,packed,name=forget,proto3" json:"forget,omitempty"`
 	Fence         uint64                 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`
 	Confirm       uint64                 `protobuf:"fixed64,10,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	Notices       *Notices               `protobuf:"bytes,11,opt,name=notices,proto3" json:"notices,omitempty"`     // to keep in place of those before; if unset, those stay
-	Lineage       *Lineage               `protobuf:"bytes,12,opt,name=lineage,proto3" json:"lineage,omitempty"`     // of the run that fence names
-	Released      bool                   `protobuf:"varint,140,opt,name=released,proto3" json:"released,omitempty"` // the job has no more use for this node's allocation
-	Ceded         bool                   `protobuf:"varint,141,opt,name=ceded,proto3" json:"ceded,omitempty"`       // the store log has left the next epoch to a successor, so this one elects no other leader
-	Changes       *DownChanges           `protobuf:"bytes,160,opt,name=changes,proto3" json:"changes,omitempty"`    // if set, it stands for those lists of the orders
+	Notices       *Notices               `protobuf:"bytes,11,opt,name=notices,proto3" json:"notices,omitempty"`              // to keep in place of those before; if unset, those stay
+	Lineage       *Lineage               `protobuf:"bytes,12,opt,name=lineage,proto3" json:"lineage,omitempty"`              // of the run that fence names
+	Released      bool                   `protobuf:"varint,140,opt,name=released,proto3" json:"released,omitempty"`          // the job has no more use for this node's allocation
+	Ceded         bool                   `protobuf:"varint,141,opt,name=ceded,proto3" json:"ceded,omitempty"`                // the store log has left the next epoch to a successor, so this one elects no other leader
+	Changes       *DownChanges           `protobuf:"bytes,160,opt,name=changes,proto3" json:"changes,omitempty"`             // if set, it stands for those lists of the orders
+	WindUp        *WindUp                `protobuf:"bytes,170,opt,name=wind_up,json=windUp,proto3" json:"wind_up,omitempty"` // with orders
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +580,13 @@ func (x *Down) GetCeded() bool {
 func (x *Down) GetChanges() *DownChanges {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *Down) GetWindUp() *WindUp {
+	if x != nil {
+		return x.WindUp
 	}
 	return nil
 }
@@ -1045,7 +1061,7 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\"\xb5\x04\n" +
+	"node.proto\x1a\x0eoperator.proto\x1a\fwindup.proto\"\xe0\x04\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
@@ -1065,7 +1081,8 @@ const file_session_proto_rawDesc = "" +
 	"\tsuccessor\x18\x8c\x01 \x01(\bR\tsuccessor\x12+\n" +
 	"\achanges\x18\xa0\x01 \x01(\v2\x10.kedge.UpChangesR\achanges\x12\x1b\n" +
 	"\bbringing\x18\xa1\x01 \x01(\rR\bbringing\x12\x19\n" +
-	"\astandby\x18\xa2\x01 \x01(\bR\astandby\"u\n" +
+	"\astandby\x18\xa2\x01 \x01(\bR\astandby\x12)\n" +
+	"\aleaving\x18\xaa\x01 \x01(\v2\x0e.kedge.LeavingR\aleaving\"u\n" +
 	"\tUpChanges\x12\"\n" +
 	"\x04held\x18\x01 \x03(\v2\x0e.kedge.HoldingR\x04held\x12\x18\n" +
 	"\adropped\x18\x02 \x03(\x06R\adropped\x12*\n" +
@@ -1075,7 +1092,7 @@ const file_session_proto_rawDesc = "" +
 	"\alasting\x18\x02 \x01(\v2\x10.kedge.IDChangesR\alasting\";\n" +
 	"\tIDChanges\x12\x14\n" +
 	"\x05added\x18\x01 \x03(\x06R\x05added\x12\x18\n" +
-	"\aremoved\x18\x02 \x03(\x06R\aremoved\"\x80\x05\n" +
+	"\aremoved\x18\x02 \x03(\x06R\aremoved\"\xa9\x05\n" +
 	"\x04Down\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x15\n" +
@@ -1098,7 +1115,8 @@ const file_session_proto_rawDesc = "" +
 	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\x12\x1b\n" +
 	"\breleased\x18\x8c\x01 \x01(\bR\breleased\x12\x15\n" +
 	"\x05ceded\x18\x8d\x01 \x01(\bR\x05ceded\x12-\n" +
-	"\achanges\x18\xa0\x01 \x01(\v2\x12.kedge.DownChangesR\achanges\"\xc0\x01\n" +
+	"\achanges\x18\xa0\x01 \x01(\v2\x12.kedge.DownChangesR\achanges\x12'\n" +
+	"\awind_up\x18\xaa\x01 \x01(\v2\r.kedge.WindUpR\x06windUp\"\xc0\x01\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12)\n" +
 	"\brestored\x18\x02 \x01(\v2\r.kedge.ChoiceR\brestored\x12\x1f\n" +
@@ -1168,13 +1186,15 @@ var file_session_proto_goTypes = []any{
 	(*Record)(nil),       // 13: kedge.Record
 	(*Report)(nil),       // 14: kedge.Report
 	(*Notices)(nil),      // 15: kedge.Notices
-	(*Holding)(nil),      // 16: kedge.Holding
-	(*Orders)(nil),       // 17: kedge.Orders
-	(*Choice)(nil),       // 18: kedge.Choice
-	(*Answer)(nil),       // 19: kedge.Answer
-	(*Ledger)(nil),       // 20: kedge.Ledger
-	(*Lease)(nil),        // 21: kedge.Lease
-	(*Epoch)(nil),        // 22: kedge.Epoch
+	(*Leaving)(nil),      // 16: kedge.Leaving
+	(*Holding)(nil),      // 17: kedge.Holding
+	(*Orders)(nil),       // 18: kedge.Orders
+	(*WindUp)(nil),       // 19: kedge.WindUp
+	(*Choice)(nil),       // 20: kedge.Choice
+	(*Answer)(nil),       // 21: kedge.Answer
+	(*Ledger)(nil),       // 22: kedge.Ledger
+	(*Lease)(nil),        // 23: kedge.Lease
+	(*Epoch)(nil),        // 24: kedge.Epoch
 }
 var file_session_proto_depIdxs = []int32{
 	12, // 0: kedge.Up.hello:type_name -> kedge.Hello
@@ -1183,28 +1203,30 @@ var file_session_proto_depIdxs = []int32{
 	15, // 3: kedge.Up.notices:type_name -> kedge.Notices
 	5,  // 4: kedge.Up.lineage:type_name -> kedge.Lineage
 	1,  // 5: kedge.Up.changes:type_name -> kedge.UpChanges
-	16, // 6: kedge.UpChanges.held:type_name -> kedge.Holding
-	3,  // 7: kedge.UpChanges.records:type_name -> kedge.IDChanges
-	3,  // 8: kedge.DownChanges.dispensable:type_name -> kedge.IDChanges
-	3,  // 9: kedge.DownChanges.lasting:type_name -> kedge.IDChanges
-	17, // 10: kedge.Down.orders:type_name -> kedge.Orders
-	13, // 11: kedge.Down.keep:type_name -> kedge.Record
-	15, // 12: kedge.Down.notices:type_name -> kedge.Notices
-	5,  // 13: kedge.Down.lineage:type_name -> kedge.Lineage
-	2,  // 14: kedge.Down.changes:type_name -> kedge.DownChanges
-	18, // 15: kedge.Lineage.restored:type_name -> kedge.Choice
-	6,  // 16: kedge.RaftPacket.from:type_name -> kedge.Voter
-	6,  // 17: kedge.RaftPacket.to:type_name -> kedge.Voter
-	19, // 18: kedge.News.answer:type_name -> kedge.Answer
-	20, // 19: kedge.Renewal.stored:type_name -> kedge.Ledger
-	21, // 20: kedge.Renewal.lease:type_name -> kedge.Lease
-	22, // 21: kedge.Replaced.epoch:type_name -> kedge.Epoch
-	6,  // 22: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 6: kedge.Up.leaving:type_name -> kedge.Leaving
+	17, // 7: kedge.UpChanges.held:type_name -> kedge.Holding
+	3,  // 8: kedge.UpChanges.records:type_name -> kedge.IDChanges
+	3,  // 9: kedge.DownChanges.dispensable:type_name -> kedge.IDChanges
+	3,  // 10: kedge.DownChanges.lasting:type_name -> kedge.IDChanges
+	18, // 11: kedge.Down.orders:type_name -> kedge.Orders
+	13, // 12: kedge.Down.keep:type_name -> kedge.Record
+	15, // 13: kedge.Down.notices:type_name -> kedge.Notices
+	5,  // 14: kedge.Down.lineage:type_name -> kedge.Lineage
+	2,  // 15: kedge.Down.changes:type_name -> kedge.DownChanges
+	19, // 16: kedge.Down.wind_up:type_name -> kedge.WindUp
+	20, // 17: kedge.Lineage.restored:type_name -> kedge.Choice
+	6,  // 18: kedge.RaftPacket.from:type_name -> kedge.Voter
+	6,  // 19: kedge.RaftPacket.to:type_name -> kedge.Voter
+	21, // 20: kedge.News.answer:type_name -> kedge.Answer
+	22, // 21: kedge.Renewal.stored:type_name -> kedge.Ledger
+	23, // 22: kedge.Renewal.lease:type_name -> kedge.Lease
+	24, // 23: kedge.Replaced.epoch:type_name -> kedge.Epoch
+	6,  // 24: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1215,6 +1237,7 @@ func file_session_proto_init() {
 	file_record_proto_init()
 	file_node_proto_init()
 	file_operator_proto_init()
+	file_windup_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -52,9 +52,7 @@ func UndrainedPins(status *pb.Status) []*pb.CheckpointInfo {
 func Tells(status *pb.Status) bool { return status != nil && status.Waiting == "" && !status.Gathering }
 
 // Undrained reports whether the store lacks the newest checkpoint, a pin, or one that its rule names.
-func Undrained(status *pb.Status) bool {
-	return Newest(status) != NewestDurable(status) || len(UndrainedPins(status))+CountOwed(status) > 0
-}
+func Undrained(status *pb.Status) bool { return status.Undrained() }
 
 // OnlyInMemory reports whether a saved checkpoint may end with the agents.
 func OnlyInMemory(status *pb.Status) bool {

@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/control/cluster"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
@@ -39,9 +40,10 @@ type Config struct {
 	Heartbeat                    time.Duration // 0: by the size of the cluster
 	Interval                     time.Duration // 0: from the measured cost and failure rate
 	Log                          *slog.Logger
-	Briefing                     *briefing.Asker  // set for a spare of an ensemble, which may start while the store is down
-	Tethered                     bool             // see pb.Hello
-	Signals                      <-chan os.Signal // that the process outlives
+	Briefing                     *briefing.Asker    // set for a spare of an ensemble, which may start while the store is down
+	Tethered                     bool               // see pb.Hello
+	Signals                      <-chan os.Signal   // that the process outlives
+	Departure                    *cluster.Departure // nil if it never asks whether it may end
 
 	within     []string // the domains around c.Domain
 	autoMemory bool     // Memory was not given

@@ -102,7 +102,7 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	a.Log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory,
 		"wire", c.Wire.String(), "cipher", mtls.Cipher())
 	err = join(membership, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Identity: known.Identity, View: known.view, Guest: guest,
-		Compare: a.saver.Habits.Compare, Widen: a.Sched.Widen, TakeOver: c.TakeOver, Dir: records, Log: a.Log}, a)
+		Compare: a.saver.Habits.Compare, Widen: a.Sched.Widen, TakeOver: c.TakeOver, Departure: c.Departure, Dir: records, Log: a.Log}, a)
 	if membership.Err() != nil && a.Life.Err() == nil {
 		return context.Cause(membership)
 	}

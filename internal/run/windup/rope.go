@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/node/briefing"
 )
@@ -44,11 +45,11 @@ func (r beatingRope) Close() error {
 
 // HoldRope returns when an agent of `kedge run` is to end. That is at the word, and at the end of a rope with no beats.
 // While any other rope is cut or silent, the agent takes its part in ending a job whose `kedge run` may be lost.
-func (a TetheredAgent) HoldRope(ctx context.Context, rope io.Reader, asker *briefing.Asker) {
+func (a Agent) HoldRope(ctx context.Context, rope io.Reader, asker *briefing.Asker) {
 	held, release := context.WithCancel(ctx)
 	defer release()
 	var beat atomic.Pointer[time.Time] // the last
-	cut := make(chan struct{})
+	ended := make(chan struct{})
 	go func() {
 		for lines := bufio.NewScanner(rope); lines.Scan(); {
 			if lines.Text() == dismissal {
@@ -58,23 +59,30 @@ func (a TetheredAgent) HoldRope(ctx context.Context, rope io.Reader, asker *brie
 				beat.Store(new(time.Now()))
 			}
 		}
-		if close(cut); beat.Load() == nil {
+		if beat.Load() == nil {
 			release()
+		} else {
+			close(ended)
 		}
 	}()
-	// Agents look only at each beat, and all must be asking by the time that the leader calls the job abandoned.
-	const silentAfter = waits.LauncherLost - 2*waits.CalmEvery
-	silent := func() bool { return beat.Load() != nil && time.Since(*beat.Load()) > silentAfter }
-	for held.Err() == nil {
+	// Agents look only at each beat, and all must have spoken by the time that the leader may call the job abandoned.
+	const silentAfter = timing.LauncherLost - 2*waits.CalmEvery
+	state := func() cause {
+		select {
+		case <-ended:
+			return cut
+		default:
+		}
+		if last := beat.Load(); last != nil && time.Since(*last) > silentAfter {
+			return silent
+		}
+		return none
+	}
+	for held.Err() == nil && (state() == none || !a.windUp(held, state)) {
 		select {
 		case <-held.Done():
-		case <-cut:
-			a.windUp(held, true, func() bool { return true })
-			return
+		case <-ended:
 		case <-tick.After(waits.CalmEvery):
-			if silent() && a.windUp(held, false, silent) {
-				return
-			}
 		}
 	}
 }

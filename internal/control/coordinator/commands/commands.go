@@ -66,6 +66,7 @@ type Desk struct {
 	relaunchUnixMs  int64
 	requeuer        string // the `kedge run` that has had its last look for a halt, until another comes
 	ending          bool   // the last drain is over, and no run has begun since
+	windUp          windUp
 }
 
 // New returns the Desk of a new leader.
@@ -117,6 +118,7 @@ func (d *Desk) Step() map[uint64]*pb.Answer {
 		}
 		return answer != nil
 	})
+	d.stepWindUp(len(answers) > 0)
 	return answers
 }
 
@@ -162,7 +164,7 @@ func (d *Desk) fullStatus(brief bool) *pb.Status {
 	if s.Supervised = d.term.Since(d.supervised) < supervisedFor; s.Supervised {
 		s.FailuresInARow, s.Blames = d.failuresInARow, d.blames
 	}
-	s.UnsupervisedMs = min(d.term.Since(d.supervised), d.term.Since(d.term.Started())).Milliseconds()
+	s.UnsupervisedMs = d.unsupervised().Milliseconds()
 	d.handover.Describe(s, d.supervised)
 	s.Keepers, s.ShrinkPrice = d.keepers.Status(), d.keepers.Price()
 	for _, r := range d.requests {

@@ -15,8 +15,9 @@ import (
 
 // Fleet is the nodes, and what follows from which of them are up.
 type Fleet struct {
-	Layout  Layout
-	Keepers Keepers
+	Layout     Layout
+	Keepers    Keepers
+	Departures Departures
 
 	cat  catalog.Catalog
 	term *term.Term
@@ -49,7 +50,7 @@ type Fleet struct {
 func New(tm *term.Term) *Fleet {
 	f := &Fleet{cat: tm.Catalog(), term: tm}
 	f.nodes, f.sessions, f.recordHolders = map[string]*Node{}, map[uint64]*Node{}, map[uint64][]*Node{}
-	f.Keepers.fleet = f
+	f.Keepers.fleet, f.Departures = f, Departures{fleet: f, leaving: map[*Node]*pb.Leaving{}}
 	f.record = fitness.Recall(f.cat.Ailments, tm.Now())
 	f.countLive() // sets what to keep, even if the roster is empty
 	for _, m := range f.cat.Members {

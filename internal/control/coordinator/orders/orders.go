@@ -26,7 +26,7 @@ func (s *sharedOrders) equal(other *sharedOrders) bool {
 
 func (se *Sender) shareOrders() *sharedOrders {
 	orders := &pb.Orders{Copies: uint32(se.fleet.CopiesWanted()), IntervalMs: se.attempts.Interval().Milliseconds(), Keep: uint32(se.fleet.Keep())}
-	s := &sharedOrders{down: &pb.Down{Term: se.term.Config().Term, Voters: se.roles.VoterAddresses(), Orders: orders}}
+	s := &sharedOrders{down: &pb.Down{Term: se.term.Config().Term, Voters: se.roles.VoterAddresses(), Orders: orders, WindUp: se.fleet.Departures.Answer}}
 	if !se.cat.Active {
 		return s
 	}
@@ -97,7 +97,7 @@ func (se *Sender) down(n *fleet.Node, shared *sharedOrders, judgeCopies func(*fl
 	orders.Lossy, orders.Home, orders.Exam = se.roles.AnyLossy(), fleet.Receiver(n), each.Exam
 	orders.Cached, orders.Keeper = each.Cached, n.Keeper()
 	orders.Memos, orders.MemoFetches = each.Memos, se.recaller.Fetches(n)
-	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
+	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, WindUp: all.WindUp, Orders: orders}
 	for _, p := range se.roles.Partners(n) {
 		if p.Live() {
 			orders.Partners = append(orders.Partners, fleet.Receiver(p))

@@ -1,0 +1,42 @@
+package fleet
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Departures has the nodes whose agents would end if the job could spare them.
+type Departures struct {
+	Answer *pb.WindUp // which all nodes are told; nil while none is leaving
+
+	fleet   *Fleet
+	leaving map[*Node]*pb.Leaving
+}
+
+// Hear takes in n's last word, which is nil if it stays or its session has ended.
+func (d *Departures) Hear(n *Node, leaving *pb.Leaving) {
+	if leaving != nil {
+		d.leaving[n] = leaving
+	} else {
+		delete(d.leaving, n)
+	}
+}
+
+// Stuck reports whether the leader's own agent has given the last drain up.
+func (d *Departures) Stuck() bool { return d.leaving[d.fleet.Self()].GetStuck() }
+
+// Any reports whether a node is leaving.
+func (d *Departures) Any() bool { return len(d.leaving) > 0 }
+
+// AllRopesLost reports whether `kedge run` has started this allocation's agents, and none of them hears from it.
+func (d *Departures) AllRopesLost() bool {
+	lost := func(n *Node) bool { return d.leaving[n].GetRopeLost() }
+	holds := func(n *Node) bool { return n.Hello().Tethered && !lost(n) }
+	return !slices.ContainsFunc(d.fleet.Live(), holds) && slices.ContainsFunc(d.fleet.Live(), lost)
+}
+
+// Abandoned reports whether a leader has told any of them that `kedge run` is lost.
+func (d *Departures) Abandoned() bool {
+	return slices.ContainsFunc(d.fleet.Live(), func(n *Node) bool { return d.leaving[n].GetAbandoned() })
+}
