@@ -80,7 +80,7 @@ func (s *site) startProgram(p supervisor.Plan, env []string) (*process.Job, erro
 	s.origin = originReader(s, p)
 	step, origin, byTask := s.step, s.origin, s.needsFirstExit()
 	explain := func(e supervisor.Exit) supervisor.Exit { return origin.Explain(step.Explain(e, byTask)) }
-	j := process.New(process.Options{Gentle: s.launcher != mpi.None, Orphaned: s.step.Adopter(s.slurm), Explain: explain})
+	j := process.New(process.Options{Gentle: s.launcher != mpi.None, Orphaned: s.step.Adopter(s.slurm), Swept: s.step.Sweeper(s.slurm), Explain: explain})
 	if s.launcher != mpi.None || !s.overShell() {
 		mark, err := j.StartSweeper(s.Kedge, p.Run)
 		if err != nil {

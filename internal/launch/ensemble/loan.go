@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
@@ -25,13 +26,14 @@ func TakeSeat(ensemble, node string) (io.Closer, error) {
 
 // Follower reads a member's log for a goroutine of its own.
 type Follower struct {
-	log   log
-	store string
+	log     log
+	store   string
+	renewed time.Time
 }
 
 // Follower returns one that has read nothing yet.
 func (m *Member) Follower() *Follower {
-	return &Follower{log{m.log.place, m.log.allocation, newState()}, m.store}
+	return &Follower{log{m.log.place, m.log.allocation, newState()}, m.store, time.Time{}}
 }
 
 // Stock is the log as a Follower last read it. It never changes.
@@ -40,11 +42,12 @@ type Stock struct {
 	store string
 }
 
-// Stock reads the log to its end.
+// Stock reads the log to its end, and keeps it from a purge.
 func (f *Follower) Stock(ctx context.Context) (*Stock, error) {
 	if err := f.log.catchUp(ctx); err != nil {
 		return nil, err
 	}
+	_ = f.renew(ctx) // it is tried again, and a place that takes no writes can still be read
 	s := f.log.state
 	return &Stock{state{
 		terms: s.terms, seats: maps.Clone(s.seats), owners: maps.Clone(s.owners), homes: maps.Clone(s.homes), domains: maps.Clone(s.domains), suspect: maps.Clone(s.suspect),

@@ -22,15 +22,19 @@ type log struct {
 	*state
 }
 
-func (l *log) nextKey() string { return fmt.Sprintf(logDir+"%s/%06d", l.allocation, l.entries+1) }
+func (l *log) key(entry int) string { return fmt.Sprintf(logDir+"%s/%06d", l.allocation, entry) }
+
+func (l *log) nextKey() string { return l.key(l.entries + 1) }
 
 // catchUp asks for each entry by name, since a listing may be stale.
 func (l *log) catchUp(ctx context.Context) error {
 	for {
 		var e entry
-		if found, err := read(ctx, l.place, l.nextKey(), &e); !found {
+		data, err := fetch(ctx, l.place, l.nextKey(), &e)
+		if data == nil {
 			return err
 		}
+		l.texts = append(l.texts, data)
 		l.apply(e)
 	}
 }
@@ -61,14 +65,20 @@ func (l *log) amend(ctx context.Context, member string, next func() (*entry, err
 }
 
 func read(ctx context.Context, place store.Store, key string, into any) (found bool, err error) {
+	data, err := fetch(ctx, place, key, into)
+	return data != nil, err
+}
+
+// fetch is read, and returns the file's text, or nil.
+func fetch(ctx context.Context, place store.Store, key string, into any) ([]byte, error) {
 	data, err := place.Get(ctx, key)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return nil, nil
 	} else if err != nil {
-		return false, err
+		return nil, err
 	}
 	if err := json.Unmarshal(data, into); err != nil {
-		return false, errcode.New(errcode.Invalid, "the ensemble's file %s is damaged; once no member runs, delete it, or give --ensemble a new directory: %w", key, err)
+		return nil, errcode.New(errcode.Invalid, "the ensemble's file %s is damaged; once no member runs, delete it, or give --ensemble a new directory: %w", key, err)
 	}
-	return true, nil
+	return data, nil
 }

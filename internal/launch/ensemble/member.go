@@ -40,6 +40,11 @@ func New(place store.Store, allocation, ownStore string) (*Member, error) {
 
 // CheckPlace refuses a place in which another user could have written what the member believes.
 func (m *Member) CheckPlace(ctx context.Context) error {
+	if strings.HasPrefix(m.log.allocation, HostsPrefix) { // first, since the check makes the log's directory
+		if err := (&log{m.log.place, m.log.allocation, newState()}).awaitRestore(ctx); err != nil {
+			return err
+		}
+	}
 	owners := m.log.place.Properties().Owners
 	if owners == nil {
 		return nil // a bucket has its own rules of access
@@ -67,6 +72,9 @@ func (m *Member) Join(ctx context.Context, terms Terms, size int, survey Survey)
 	m.hosts = terms.Hosts
 	err := m.log.amend(ctx, m.store, func() (e *entry, err error) {
 		if m.Ticket() == 0 {
+			if own := m.log.seats[m.store]; slices.Contains(m.log.working(), m.store) && !own.by.isHere() && isLost(ctx, m.store, own.joined) {
+				m.log.lost = own.by
+			}
 			e, err = m.log.admit(m.store, m.self, terms, size)
 		}
 		return e, err

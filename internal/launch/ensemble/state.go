@@ -63,6 +63,8 @@ type seat struct {
 // state is what a log's entries add up to.
 type state struct {
 	entries int
+	texts   [][]byte // of the entries
+	lost    runner   // on another machine, as this member has found
 	terms   Terms
 	seats   map[string]seat   // by store
 	owners  map[string]string // by node
@@ -125,7 +127,9 @@ func (s *state) nodesOf(store string) []string {
 // working returns the members that have neither left nor died, in the order that they joined.
 func (s *state) working() []string {
 	stores := slices.SortedFunc(maps.Keys(s.seats), func(a, b string) int { return cmp.Compare(s.seats[a].joined, s.seats[b].joined) })
-	return slices.DeleteFunc(stores, func(store string) bool { return s.seats[store].left || s.seats[store].by.ended() })
+	return slices.DeleteFunc(stores, func(store string) bool {
+		return s.seats[store].left || s.seats[store].by.ended() || s.seats[store].by == s.lost
+	})
 }
 
 // requeuer returns the living member that has undertaken to requeue the job, or "".

@@ -44,6 +44,7 @@ type Options struct {
 	Gentle   bool                                  // they have others to end, so they get SIGTERM first
 	Trusted  bool                                  // they end once their input does, so the death of this process sends them no signal
 	Orphaned func(pids []int)                      // if set, hears of those that were killed before they could
+	Swept    func(pids []int)                      // if set, it takes the place of Orphaned as a job that has failed is ended, even if none was killed
 	Explain  func(supervisor.Exit) supervisor.Exit // if set, may give a failure's true cause
 }
 
@@ -191,7 +192,9 @@ func (j *Job) End() {
 	defer force.Stop()
 	j.alive.Wait()
 	j.swept.Do(func() {
-		if !succeeded {
+		if !succeeded && j.options.Swept != nil {
+			j.options.Swept(j.sweeper.sweep(grace))
+		} else if !succeeded {
 			j.orphan(j.sweeper.sweep(grace))
 		}
 		j.sweeper.dismiss()

@@ -6,9 +6,11 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
+	"halyard.example/kedge/internal/base/proc"
 	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/launch/waits"
@@ -47,6 +49,24 @@ func (step *Step) Adopter(a *Allocation) func(pids []int) {
 	}
 }
 
+// Sweeper returns what a script's launch tells of its last processes, if it has failed, or nil. An srun may have been killed inside the script.
+func (step *Step) Sweeper(a *Allocation) func(pids []int) {
+	if a == nil || !step.scripted {
+		return nil
+	}
+	began := time.Now().Unix()
+	return func(pids []int) {
+		a.orphans.cancel(func(s listedStep) bool {
+			// An older srun may live outside this process's container, where it cannot be seen.
+			ofLaunch := s.began >= began-clocksApart && !slices.Contains(ownSteps, s.name) && !strings.HasSuffix(s.id, "."+os.Getenv("SLURM_STEP_ID"))
+			return slices.Contains(pids, s.srun) || ofLaunch && proc.ID{PID: s.srun}.Ended()
+		})
+	}
+}
+
+// clocksApart is how many seconds the controller's clock may be behind this node's.
+const clocksApart = 2
+
 // AwaitOrphans reports whether Slurm was told in time to kill their steps.
 func (a *Allocation) AwaitOrphans(ctx context.Context, limit time.Duration) bool {
 	return a == nil || a.orphans.await(ctx, limit)
@@ -61,9 +81,19 @@ func newOrphans(job Job, log func(error)) *orphans {
 
 // adopt has the steps of some killed processes cancelled. It does not wait, as the controller may be away.
 func (o *orphans) adopt(pids []int) {
-	if len(pids) == 0 {
-		return
+	if len(pids) > 0 {
+		o.cancel(func(s listedStep) bool { return slices.Contains(pids, s.srun) })
 	}
+}
+
+// listedStep is one whose srun was started on this machine.
+type listedStep struct {
+	id, name string
+	srun     int
+	began    int64 // in Unix seconds
+}
+
+func (o *orphans) cancel(orphaned func(listedStep) bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	earlier, done := o.cancelled, make(chan struct{})
@@ -72,7 +102,7 @@ func (o *orphans) adopt(pids []int) {
 		defer close(done)
 		<-earlier
 		for first := true; ; first = false {
-			if err := cancelSteps(o.ctx, o.job, pids); err == nil || o.ctx.Err() != nil {
+			if err := cancelSteps(o.ctx, o.job, orphaned); err == nil || o.ctx.Err() != nil {
 				return
 			} else if first {
 				o.log(err)
@@ -109,8 +139,8 @@ var stepAndSrun = regexp.MustCompile(`(?m)^StepId=(\S+\.\d+)\S* .* SrunHost:Pid=
 // noSteps is how scontrol fails for a job that has none.
 var noSteps = regexp.MustCompile(`Job step \S+ not found`)
 
-// cancelSteps kills the job's steps that one of these processes of this machine started. Without --all, Slurm shows none in a hidden partition.
-func cancelSteps(ctx context.Context, job Job, pids []int) error {
+// cancelSteps kills the job's steps that are orphaned. Without --all, Slurm shows none in a hidden partition.
+func cancelSteps(ctx context.Context, job Job, orphaned func(listedStep) bool) error {
 	here, err := os.Hostname()
 	if err != nil {
 		return err
@@ -121,7 +151,9 @@ func cancelSteps(ctx context.Context, job Job, pids []int) error {
 			return err
 		}
 		for _, match := range stepAndSrun.FindAllStringSubmatch(out, -1) {
-			if pid, _ := strconv.Atoi(match[3]); topology.ShortHost(match[2]) == topology.ShortHost(here) && slices.Contains(pids, pid) {
+			pid, _ := strconv.Atoi(match[3])
+			fields := fieldsOf("\n" + match[0])
+			if topology.ShortHost(match[2]) == topology.ShortHost(here) && orphaned(listedStep{match[1], fields["Name"], pid, unixOf(fields["StartTime"])}) {
 				// With no signal named, scancel would call the nodes itself, and wait for a dead one.
 				if _, err := command(ctx, "scancel", "--quiet", "--signal=KILL", match[1]); err != nil {
 					return err

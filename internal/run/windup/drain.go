@@ -53,18 +53,10 @@ func follow(ctx context.Context, store string, stuck *atomic.Bool) {
 		if status != nil && !asking.Swap(true) {
 			go func() {
 				defer asking.Store(false)
-				askForDrain(ctx, store, status)
+				_ = reach.Ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true, Last: !status.Supervised}) // the orders show whether it has worked
 			}()
 		}
 	}
-}
-
-// askForDrain goes on without most of the nodes only at the user's word, since they may be running the job behind a cut.
-func askForDrain(ctx context.Context, store string, status *pb.Status) {
-	if status.TooFewNodes && !status.Gathering && status.HaltUnixMs != 0 {
-		_ = reach.RecoverWithSurvivors(ctx, store) // the next status shows whether it has worked
-	}
-	_ = reach.Ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true, Last: !status.Supervised}) // likewise
 }
 
 // tell is the last word of the leader's agent.

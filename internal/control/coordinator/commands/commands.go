@@ -196,7 +196,7 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 		return verdict(nil)
 	case d.cat.Cession != nil && r.poll == nil && verb != pb.Command_HAND_OVER:
 		return nil // it is for the next epoch
-	case verb == pb.Command_RECOVER && !d.cat.Recalled:
+	case !d.cat.Recalled && (verb == pb.Command_RECOVER || d.haltsLeftOvers(r.command)):
 		d.fleet.StartRecovery()
 		d.term.StepAgain()
 		return nil

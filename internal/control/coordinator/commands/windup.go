@@ -66,6 +66,13 @@ func (d *Desk) judgeLauncher() pb.WindUp_Launcher {
 	return pb.WindUp_SILENT
 }
 
+// haltsLeftOvers reports whether a user halts a job that has lost `kedge run` and most of its nodes. That is the word to
+// drain without those. Nothing else is, since they may be running the job behind a cut.
+func (d *Desk) haltsLeftOvers(command *pb.Command) bool {
+	unattended := d.fleet.Departures.Answer.GetLauncher() >= pb.WindUp_SILENT
+	return command.Verb == pb.Command_HALT && !command.Supervising && unattended && d.fleet.Blocker() != ""
+}
+
 // unsupervised is how long this leader has had no question from a `kedge run`.
 func (d *Desk) unsupervised() time.Duration {
 	return min(d.term.Since(d.supervised), d.term.Since(d.term.Started()))
