@@ -24,7 +24,7 @@ func TestANodeReportsAtEachHeartbeatWhileItHasATask(t *testing.T) {
 	}()
 	records, err := openRecords("", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	m := &member{Config: Config{Hello: &pb.Hello{}, TLS: secure, Clock: new(tick.Clock)}, node: idleNode{}, records: records}
+	m := &member{Config: Config{Hello: &pb.Hello{}, TLS: secure, Clock: new(tick.Clock), Departure: NewDeparture()}, node: idleNode{}, records: records}
 	m.told.Store(new(timing.Of(10_000, nil)))
 	go func() { _, _ = m.session(&era{member: m, ctx: t.Context()}, listener.Addr().String(), "") }()
 
