@@ -1,5 +1,5 @@
 # A job of programs/ailing.c on a local cluster, whose node0 to node3 have ranks, and whose node4 and node5 are spares.
 need followed
 build ailing.c
-cluster up --nodes 4 --spares 2 -- --heartbeat 4s # the scripts count launches, so a starved agent must not pass for a dead one
+cluster up --nodes 4 --spares 2
 finishes() { touch finish; ends 0; }

@@ -9,7 +9,7 @@ begin() {
   mkdir "$D" && cd "$D" || no_setup "no directory"
   echo 1 >input; touch hold log
   export OMPI_MCA_orte_tmpdir_base=$D # of two mpiruns that make the same directory at once, one fails
-  cluster up --nodes 4 --racks 4 --spares 1 -- --heartbeat 4s "${@:2}" # the scripts count launches, so a starved agent must not pass for a dead one
+  cluster up --nodes 4 --racks 4 --spares 1 -- "${@:2}"
 }
 # launch COMMAND...: runs a job of six ranks in the background, as $job.
 launch() { "$K" run --dir "$C" --ranks 6 --spares 1 --max-failures 6 -- "$@" >>"$D/log" 2>&1 & job=$!; }

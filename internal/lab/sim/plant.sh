@@ -46,6 +46,10 @@ plant no-confirmation control/coordinator/confirm/confirm.go 's/{ w.wanted = w.c
 plant no-wait-for-half control/coordinator/fleet/members.go 's/have >= need/have >= 0/'
 plant no-time-to-regroup control/coordinator/triage/deaths.go 's/mayYetFindLeader := /&false \&\& /'
 plant dead-node-awaited control/coordinator/triage/deaths.go 's/case tr.DownFor(n) < tr.worthWaiting(n):/case true:/'
+plant stalled-agent-is-lost control/coordinator/triage/deaths.go 's/wait = tr.stallWait()/wait = 0/'
+plant stragglers-unhailed control/coordinator/triage/hails.go 's/return c.sign == NoSign && /return false \&\& c.sign == NoSign \&\& /'
+plant stalled-host-hailed-once control/coordinator/triage/hails.go 's/case c.sign != Answers || /case true || /' TestAStalledAgentIsWaitedForWhileItsHostAnswers
+plant stragglers-falter control/coordinator/triage/deaths.go 's/(sign == Silent || /(sign != Refuses || /' TestStragglersDoNotPutOffTheVerdictOnTheLastLeadersRack
 plant no-barrier control/coordinator/fleet/members.go 's/} else if joining {/} else if false {/'
 plant no-recall control/coordinator/fleet/recall.go 's/!f.cat.JobHasSaved() || !f.AwaitsNodes()/true || !f.AwaitsNodes()/'
 plant no-restore-wait control/coordinator/restores/restores.go 's/if len(passed) > 0 && /if false \&\& /'

@@ -269,6 +269,9 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if hang := s.court.hang(&s.pulse, run); hang != "" && s.pulse.left && s.pulse.toTheEnd && !run.GetFailed() {
 		s.out.Kill = true // a relaunch would write its last output twice
 		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("every rank has closed Kedge, but %s was ended, as it had not exited %v later (--hang-after); look at the job's output", s.Program, s.HangAfter)})
+	} else if down := s.layout.down(s.Status); hang != "" && len(down) > 0 { // a job that hangs cannot wait for a node, and is not to blame
+		s.out.Kill, s.layout.occupied = true, false
+		s.fail(describeLoss(down), false)
 	} else if hang != "" {
 		if s.out.Kill = !s.pulse.died.IsZero() || !s.court.examinesHang(hang); s.out.Kill { // a dead rank is evidence enough
 			s.fail(hang, true)

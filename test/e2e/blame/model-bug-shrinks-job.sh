@@ -4,7 +4,7 @@
 # Right (docs/reference/bad-nodes.md): once rank 0 has failed on another node too, the first is cleared. With CONTROL=1 the job has no --sizes.
 . "$(dirname "$0")/../../lib/lib.sh" followed
 build ailing.c
-cluster up --nodes 4 --spares 0 -- --heartbeat 4s # a starved agent would shrink the job too
+cluster up --nodes 4 --spares 0
 cat >flaky <<'M'
 #!/bin/sh
 [ "$OMPI_COMM_WORLD_RANK" != 0 ] || rm again 2>/dev/null || rm -f crash.rank0

@@ -5,7 +5,7 @@
 # Takes about 25 s.
 . "$(dirname "$0")/../../lib/lib.sh" followed
 build ailing.c
-cluster up --nodes 4 --spares $(control && echo 0 || echo 1) -- --heartbeat 4s
+cluster up --nodes 4 --spares $(control && echo 0 || echo 1)
 control || touch slow.node2
 timeout -k 10 400 "$K" run --dir "$T/k" --sizes 4,3 -- ./model >log 2>&1 & job=$!
 await said 'saved step'

@@ -4,7 +4,7 @@
 # Right (bad-nodes.md, "Its ranks hang"): node2 is evicted, and the job finishes. With CONTROL=1 the model has no time-out.
 . "$(dirname "$0")/../../lib/lib.sh" followed
 build impatient.c
-cluster up --nodes 4 --spares 2 -- --heartbeat 4s
+cluster up --nodes 4 --spares 2
 control || export PATIENCE=3000
 begin --spares 2 --ranks 4 --hang-after "$(control && echo 12s || echo 10m)" -- ./model
 expect 'saved step 20'

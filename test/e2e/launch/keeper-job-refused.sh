@@ -6,7 +6,7 @@ keepers early
 ends early 0
 says early 'not needed'
 
-large a "${no_drain[@]}" --deadline 100h --agent --heartbeat=2s
+large a "${no_drain[@]}" --deadline 100h
 save_up_to a 2
 # refused NAME REASON FLAG...
 refused() {

@@ -23,7 +23,7 @@ PY
 job() { timeout -s KILL 110 "$K" run --dir "$C" --max-failures 1 --ranks "$1" -- python3 model.py >>log 2>&1 || no_setup "$(cat log)"; }
 for HALO in 0 1; do
   export HALO; C=$T/k$HALO S=$T/k$HALO/store
-  cluster up --nodes 2 --racks 2 -- --heartbeat 4s
+  cluster up --nodes 2 --racks 2
   : >log; job 4
   job "$(control && echo 4 || echo 3)"
   said=$(grep -om1 'region "u".*goes back to.*' log)

@@ -5,7 +5,7 @@
 # Right (promise 13): the pin is refused or drained, or the status is not 0. With CONTROL=1 the pin comes earlier, and the store is fast.
 . "$(dirname "$0")/../../lib/lib.sh" keeper-job
 build "$HERE/large-then-small.c" job/model
-run_flags+=(--hosts 'a[1-2]' --agent '--heartbeat 4s')
+run_flags+=(--hosts 'a[1-2]')
 touch go; begin z --leg 1 -- ./model 1; ends z 0; rm go
 begin a --leg 2 --agent "--drain-rate=$(control && echo 1GB/s || echo 30kB/s)" -- ./model 3
 says a 'saved step 2'

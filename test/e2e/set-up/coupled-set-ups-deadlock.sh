@@ -41,7 +41,7 @@ int main(void) {
 }
 C
 build "$T/model.c"
-cluster up --nodes 2 --racks 2 -- --heartbeat 4s
+cluster up --nodes 2 --racks 2
 KEDGE_REQUIRED_TIMEOUT=15 timeout 110 "$K" run --dir "$T/k" -- mpirun -n 2 "$T/model" >log 2>&1
 status=$?
 grep -q '^launch 1 resumes from step 0' log || no_setup "$(cat log)"

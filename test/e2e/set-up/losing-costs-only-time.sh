@@ -22,7 +22,7 @@ squeezed() {
   finish; ! grep skipped log || wrong "squeezed: a skip"; cluster down
 }
 power_cut() {
-  begin power-cut --heartbeat 1s # the new agents wait out a lease, which grows with it
+  begin power-cut
   HOLD=2 launch "$T/model"; held 1; spread 1
   await holds status "j['checkpoints'][-1]['state'] == 'durable'"
   echo 2 >input; cluster kill node0 node1 node2 node3 node4; cluster start node0 node1 node2 node3 node4

@@ -44,7 +44,7 @@ int main(int argc, char **argv) {
 }
 C
 build "$T/model.c"
-cluster up --nodes 2 --racks 2 --plain-store -- --heartbeat 4s
+cluster up --nodes 2 --racks 2 --plain-store
 echo "persistent = $PWD/persistent" >veloc.cfg
 relaunched() { timeout -s KILL 110 "$K" run --dir "$C" -- mpirun -n 2 "$T/model" "$@" 2>&1; }
 # gives STEPS COMMAND...: the command's last launch must start from these steps.
