@@ -99,7 +99,9 @@ func (w *world) save() {
 		n.hold(w.holdings[bundle.Id])
 	}
 	w.step()
-	w.until("all have partners", func() bool { return !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.orders.Partners) == 0 }) })
+	w.until("all have partners", func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.orders.Partners) == 0 })
+	})
 	for _, n := range w.nodes {
 		byName[n.orders.Partners[0].Name].hold(w.holdings[n.run().Attempts[0].Bundle.Id])
 	}
@@ -152,6 +154,11 @@ func setUp(w *world, begin func()) {
 		}
 	})
 	require.True(w, slices.ContainsFunc(w.cat.Events, func(e *pb.Event) bool { return e.Kind == "remembered" }))
+	stage := &pb.Command{Verb: pb.Command_STAGE}
+	for i, n := range w.nodes {
+		stage.Stages = append(stage.Stages, &pb.Stage{Node: n.up.Hello.Name, Ranks: ranksOf(i)})
+	}
+	w.do(stage)
 	next := &pb.MemoSet{Launch: 11, Run: 2, Size: set.Size}
 	inWaves(func(_ int, n *node) {
 		memos := n.up.Report.Memos
