@@ -143,5 +143,5 @@ func (l *leader) seek(order triage.Hail) {
 	h := &hail{hailer: &l.hailer, host: host, falter: func() {}}
 	h.await(l.ctx, 0, max(order.Wait, l.hailer.leeway.get()))
 	sign := *cmp.Or(host.sign.Load(), new(triage.Silent))
-	l.post(func(time.Time) { l.coordinator.Hailed(order, sign) })
+	l.post(func(now time.Time) { l.coordinator.Hailed(order, sign, now) })
 }

@@ -18,4 +18,6 @@ func (c *Coordinator) Stall(session uint64, now time.Time) {
 func (c *Coordinator) Hails() []triage.Hail { return c.triage.Hails() }
 
 // Hailed takes in what a hail has shown.
-func (c *Coordinator) Hailed(hail triage.Hail, sign triage.Sign) { c.triage.Hailed(hail, sign) }
+func (c *Coordinator) Hailed(hail triage.Hail, sign triage.Sign, now time.Time) {
+	c.triage.Hailed(hail, sign, c.onEpochClock(now))
+}

@@ -44,7 +44,7 @@ func (h *hosts) requireAfter(d time.Duration, want verdicts) {
 				sign = triage.Answers
 			}
 			if sign != triage.Silent || !h.now.Before(ends) {
-				h.c.Hailed(hail, sign)
+				h.c.Hailed(hail, sign, h.now)
 				delete(h.open, hail)
 			}
 		}
@@ -142,4 +142,24 @@ func TestWhileNodesStreamInOnlyTheLastLeadersRackIsHailed(t *testing.T) {
 	require.Equal(t, []string{"c1", "c2"}, slices.Sorted(slices.Values(addresses)))
 	h.c.Step(h.now.Add(time.Second))
 	require.Len(t, h.c.Hails(), 254, "they have stopped coming")
+}
+
+func TestAmongThousandsTheElectionCountsTowardsASilence(t *testing.T) {
+	h := withHosts(t)
+	h.hello.Settings.Nodes, h.signs["c1"], h.signs["c2"] = 2048, triage.Silent, triage.Silent
+	h.succeed()
+	reconnect(h.story, 0, 1, 2, 3)
+	h.requireAfter(700*time.Millisecond, verdicts{"c1": missed, "c2": lost})
+	h.requireAfter(200*time.Millisecond, verdicts{"c1": lost, "c2": lost})
+}
+
+func TestTheFirstOfSeveralSilentHailsShowsABlip(t *testing.T) {
+	h := withHosts(t, "d1", "d2")
+	h.succeed()
+	reconnect(h.story, 0, 1, 2, 5, 6)
+	h.c.Step(h.now)
+	hails := h.c.Hails()
+	h.now = h.now.Add(hails[0].Wait)
+	h.c.Hailed(hails[0], triage.Silent, h.now)
+	requireVerdictsAfter(h.story, 0, verdicts{"b2": awaited, "c1": missed, "d2": missed})
 }

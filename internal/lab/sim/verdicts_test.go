@@ -49,7 +49,7 @@ func followHails(w *world, l *leader) {
 		case w.now.Sub(h.began) < h.Wait:
 			return false
 		}
-		l.inbox = append(l.inbox, func() { l.c.Hailed(h.Hail, sign) })
+		l.inbox = append(l.inbox, func() { l.c.Hailed(h.Hail, sign, w.now) })
 		return true
 	})
 }

@@ -75,7 +75,7 @@ func (tr *Triage) Hails() (hails []Hail) {
 		case c.open || tr.hailing == mostHails:
 			continue
 		case tr.sought(n):
-			wait = max(stragglerWait, pace.Hail-timing.Glance-tr.DownFor(n)) // it has been silent meanwhile too
+			wait = max(stragglerWait, pace.Hail-timing.Glance-pace.Election()-tr.DownFor(n)) // one that went with the last leader has been silent since
 		case c.sign != Answers || tr.term.Since(c.hailed) < pace.Heartbeat || tr.DownFor(n) >= tr.stallWait():
 			continue
 		}
@@ -86,21 +86,8 @@ func (tr *Triage) Hails() (hails []Hail) {
 	return hails
 }
 
-// followHails notes the hosts that falter, well before any of them could be called lost.
-func (tr *Triage) followHails() {
-	if tr.hailing == 0 {
-		return
-	}
-	for _, n := range tr.fleet.Absent() {
-		if c := chartOf(n); c.open && !c.falterAt.IsZero() && !tr.term.Now().Before(c.falterAt) {
-			tr.NoteFalter(n, c.falterAt)
-			c.falterAt = time.Time{}
-		}
-	}
-}
-
 // Hailed takes in the sign that a hail has got.
-func (tr *Triage) Hailed(hail Hail, sign Sign) {
+func (tr *Triage) Hailed(hail Hail, sign Sign, now time.Time) {
 	tr.hailing--
 	n := hail.node
 	if n.Live() || !n.Changed().Equal(hail.absence) {
@@ -110,8 +97,14 @@ func (tr *Triage) Hailed(hail Hail, sign Sign) {
 	if c.open = false; sign != NoSign {
 		c.sign = sign
 	}
-	// A leader that was cut off has made no step meanwhile.
-	if sign == Silent && !c.falterAt.IsZero() {
-		tr.NoteFalter(n, c.falterAt)
+	if sign != Silent {
+		return
+	}
+	// If the leader itself is cut off, other hails are about to end so too.
+	for _, other := range tr.fleet.Absent() {
+		if o := chartOf(other); other == n || o.open && !o.falterAt.IsZero() && !now.Before(o.falterAt) {
+			tr.NoteFalter(other, now)
+			o.falterAt = time.Time{}
+		}
 	}
 }

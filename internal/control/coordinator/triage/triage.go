@@ -53,7 +53,6 @@ func (tr *Triage) Step() {
 		tr.mostHeard = time.Time{}
 	}
 	tr.followAbsences()
-	tr.followHails()
 	round := tr.term.Since(tr.looked)
 	if round < roundEvery {
 		return
