@@ -16,7 +16,7 @@ const root = "../.."
 const leader = "internal/control/coordinator/"
 
 // leaderLayers are the leader's packages, each of which may import only those before it.
-var leaderLayers = strings.Fields("term fleet roles copies confirm runs tasks inspect storework attempts triage restores collect summaries repair keepers recall timekeeper handover storelog orders status commands")
+var leaderLayers = strings.Fields("term fleet roles copies confirm runs tasks inspect storework attempts triage restores collect summaries repair leave keepers recall timekeeper handover storelog orders status commands")
 
 const launch = "internal/launch/"
 

@@ -7,7 +7,10 @@ import (
 )
 
 // Pinned reports whether checkpoint id is pinned.
-func (c Catalog) Pinned(id uint64) bool { return slices.Contains(c.Next.Pins, id) }
+func (c Catalog) Pinned(id uint64) bool {
+	_, found := slices.BinarySearch(c.Next.Pins, id) // nearly all are pinned in their order, and a step asks of each
+	return found || slices.Contains(c.Next.Pins, id)
+}
 
 // PinsInDoubt returns the checkpoints that are not pinned, but that a later epoch could find so: a rollback
 // that is under way is going to pin them, or the store log lacks their unpins.

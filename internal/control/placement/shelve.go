@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -19,60 +20,125 @@ type Parcel struct {
 	Held  []Place // by keepers, or on its way to them
 }
 
-// Shelve returns the shelves that should fetch each parcel, so that it has so many copies, and no more. Every keeper gets
-// about the same bytes to fetch, as far as room allows. If not all fits, the first parcels are placed, and the rest as well as can be.
-func Shelve(parcels []Parcel, shelves []Shelf, copies int) (to [][]int, fits bool) {
-	if to, fits = shelve(parcels, shelves, copies, false); fits {
-		return to, true
-	}
-	return shelve(parcels, shelves, copies, true)
+// Shelving works out which shelves should fetch each parcel, so that it has so many copies, and no more. Every keeper gets about the
+// same bytes to fetch, as far as room allows. If not all fits, the first parcels are placed, and the rest as well as can be.
+// Among thousands of nodes that takes longer than a leader's step may, so it is done a part at a time.
+type Shelving struct {
+	To   [][]int // the shelves of each parcel
+	Fits bool
+
+	parcels []Parcel
+	given   []Shelf
+	copies  int
+	least   int64 // of the parcels' sizes
+
+	byRoom  bool // and not by load. The zone with the most room then has a part in every parcel, or the others would run out first
+	shelves []Shelf
+	aisles  []*aisle
+	next    int // parcel
 }
 
-// aisle is the shelves of one rack, the best first.
+// aisle is the shelves of one rack that have room left, the best first.
 type aisle struct {
 	place    Place
 	shelves  []int
 	zoneRoom *int64 // of all aisles in its zone
 }
 
-// shelve goes by load, or else by room. The zone with the most room must then have a part in every parcel, or the others run out first.
-func shelve(parcels []Parcel, shelves []Shelf, copies int, byRoom bool) (to [][]int, fits bool) {
-	shelves = slices.Clone(shelves)
-	order := func(a, b int) int {
-		byLoad, bySpace := cmp.Compare(shelves[a].Load, shelves[b].Load), cmp.Compare(shelves[b].Room, shelves[a].Room)
-		if byRoom {
-			return cmp.Or(bySpace, byLoad, a-b)
-		}
-		return cmp.Or(byLoad, bySpace, a-b)
+// StepEffort is the part that one step does: so many looks at a shelf, which take about 15 ms.
+const StepEffort = 1 << 20
+
+// Shelve begins a Shelving.
+func Shelve(parcels []Parcel, shelves []Shelf, copies int) *Shelving {
+	s := &Shelving{parcels: parcels, given: shelves, copies: copies, least: math.MaxInt64}
+	for _, p := range parcels {
+		s.least = min(s.least, p.Bytes)
 	}
-	aisles := aislesOf(shelves, order)
-	to, fits = make([][]int, len(parcels)), true
-	for i, p := range parcels {
-		for cover := NewCover(copies, p.Held...); !cover.Suffices(); {
-			var best *aisle
-			var at int
-			for _, a := range aisles {
-				j := slices.IndexFunc(a.shelves, func(s int) bool { return shelves[s].Room >= p.Bytes })
-				if j < 0 || !cover.Helps(a.place) {
-					continue
+	s.begin(false)
+	return s
+}
+
+func (s *Shelving) begin(byRoom bool) {
+	s.To, s.Fits, s.byRoom, s.shelves, s.next = make([][]int, len(s.parcels)), true, byRoom, slices.Clone(s.given), 0
+	s.aisles = aislesOf(s.shelves, s.order)
+}
+
+// Advance goes on until effort is used up, and reports whether To and Fits are final.
+func (s *Shelving) Advance(effort *int) (done bool) {
+	for s.next < len(s.parcels) && *effort > 0 {
+		if s.place(s.next, effort) {
+			s.next++
+		} else if s.byRoom {
+			s.Fits, s.next = false, s.next+1
+		} else {
+			s.begin(true)
+		}
+	}
+	return s.next == len(s.parcels)
+}
+
+// Settle is Advance for a caller that wants only Fits.
+func (s *Shelving) Settle(effort *int) (done bool) { return s.Advance(effort) || !s.Fits }
+
+func (s *Shelving) order(a, b int) int {
+	x, y := &s.shelves[a], &s.shelves[b]
+	if x.Room != y.Room && (s.byRoom || x.Load == y.Load) {
+		return cmp.Compare(y.Room, x.Room)
+	} else if x.Load != y.Load {
+		return cmp.Compare(x.Load, y.Load)
+	}
+	return a - b
+}
+
+// place reports whether a parcel has got all of its copies.
+func (s *Shelving) place(parcel int, effort *int) bool {
+	const toMove = 32 // looks that a copy costs beside the search
+	p := s.parcels[parcel]
+	for cover := NewCover(s.copies, p.Held...); !cover.Suffices(); *effort -= toMove {
+		best, at := s.search(p.Bytes, cover, effort)
+		if best == nil {
+			return false
+		}
+		chosen := best.shelves[at]
+		shelf := &s.shelves[chosen]
+		shelf.Room, shelf.Load, *best.zoneRoom = shelf.Room-p.Bytes, shelf.Load+p.Bytes, *best.zoneRoom-p.Bytes
+		if best.shelves = slices.Delete(best.shelves, at, at+1); shelf.Room >= s.least {
+			at, _ = slices.BinarySearchFunc(best.shelves, chosen, s.order)
+			best.shelves = slices.Insert(best.shelves, at, chosen)
+		}
+		s.To[parcel] = append(s.To[parcel], chosen)
+		cover.Add(best.place)
+	}
+	return true
+}
+
+// search returns the best shelf that has the room and adds to cover, by its position in its aisle.
+func (s *Shelving) search(bytes int64, cover Cover, effort *int) (best *aisle, at int) {
+	for _, a := range s.aisles {
+		*effort--
+		for i, shelf := range a.shelves {
+			if best != nil && cmp.Or(a.rival(best, s.byRoom), s.order(shelf, best.shelves[at])) > 0 {
+				break
+			} else if s.shelves[shelf].Room >= bytes {
+				if cover.Helps(a.place) {
+					best, at = a, i
 				}
-				if best == nil || cmp.Or(a.rival(best, byRoom), order(a.shelves[j], best.shelves[at])) < 0 {
-					best, at = a, j
-				}
-			}
-			if best == nil {
-				fits = false
+				break
+			} else if s.byRoom {
 				break
 			}
-			s := best.shelves[at]
-			shelves[s].Room, shelves[s].Load, *best.zoneRoom = shelves[s].Room-p.Bytes, shelves[s].Load+p.Bytes, *best.zoneRoom-p.Bytes
-			best.shelves = slices.Delete(best.shelves, at, at+1)
-			at, _ = slices.BinarySearchFunc(best.shelves, s, order)
-			best.shelves, to[i] = slices.Insert(best.shelves, at, s), append(to[i], s)
-			cover.Add(best.place)
+			*effort--
 		}
 	}
-	return to, fits
+	return best, at
+}
+
+// MayFit reports whether the shelves' room adds up to the bytes of the copies that they lack. If not, no Shelving fits.
+func MayFit(shelves []Shelf, lacking int64) bool {
+	for i := 0; i < len(shelves) && lacking > 0; i++ {
+		lacking -= max(0, shelves[i].Room)
+	}
+	return lacking <= 0
 }
 
 // rival is negative if a goes before other for its zone's sake.
@@ -122,6 +188,18 @@ func Balanced(keepers []Shelf) bool {
 		}
 	}
 	return true
+}
+
+// BalancedFrom returns the least count, from the given one on, of the first candidates that are Balanced, or else that of all.
+func BalancedFrom(candidates []Shelf, count int) int {
+	inZone, most := map[Place]int{}, 0
+	for i, s := range candidates {
+		inZone[s.Place.widest()]++
+		if most = max(most, inZone[s.Place.widest()]); i+1 >= count && 2*most <= i+1 {
+			return i + 1
+		}
+	}
+	return len(candidates)
 }
 
 // MayJoin reports whether keepers that take in a candidate can still be balanced once they are so many.

@@ -16,14 +16,22 @@ func shelvesIn(racks, count int, room int64) (shelves []Shelf) {
 	return shelves
 }
 
+// inParts places one parcel at a time.
+func inParts(parcels []Parcel, shelves []Shelf, copies int) *Shelving {
+	shelving := Shelve(parcels, shelves, copies)
+	for !shelving.Advance(new(1)) {
+	}
+	return shelving
+}
+
 // loads checks that each parcel has just its copies, far enough apart and within the room, and returns what each shelf has to fetch.
 func loads(t *testing.T, parcels []Parcel, shelves []Shelf, copies int) []int64 {
-	to, fits := Shelve(parcels, shelves, copies)
-	require.True(t, fits)
+	shelving := inParts(parcels, shelves, copies)
+	require.True(t, shelving.Fits)
 	taken := make([]int64, len(shelves))
 	for i, p := range parcels {
 		cover := NewCover(copies, p.Held...)
-		for _, s := range to[i] {
+		for _, s := range shelving.To[i] {
 			require.False(t, cover.Suffices(), "a copy too many")
 			cover.Add(shelves[s].Place)
 			taken[s] += p.Bytes
@@ -69,8 +77,7 @@ func TestWhatKeepersHaveIsNotFetchedAgain(t *testing.T) {
 func TestWhatDoesNotFitIsSaidSo(t *testing.T) {
 	parcels := slices.Repeat([]Parcel{{Bytes: 2}}, 3)
 	for name, shelves := range map[string][]Shelf{"one rack": shelvesIn(1, 9, 100), "too small": shelvesIn(9, 99, 1), "too few": shelvesIn(2, 2, 5), "none": nil} {
-		_, fits := Shelve(parcels, shelves, 2)
-		require.False(t, fits, name)
+		require.False(t, inParts(parcels, shelves, 2).Fits, name)
 	}
 }
 

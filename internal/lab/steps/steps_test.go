@@ -46,6 +46,11 @@ func TestEveryScenarioComesToItsEnd(t *testing.T) {
 	}
 }
 
+// So many nodes get their orders, and keepers their bundles, over several steps.
+func TestWorkThatOutlastsAStepComesToItsEnd(t *testing.T) {
+	shrink(10)(newWorld(t, 2560), func() {})
+}
+
 // start leaves a job that has saved twice, on nodes with room for so many bundles.
 func (w *world) start(room float64) {
 	w.lead(w.claim(w.allocate("first", w.size, room)))

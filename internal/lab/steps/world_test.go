@@ -35,6 +35,7 @@ type world struct {
 	leader   *coordinator.Coordinator
 	cat      catalog.Catalog // which the leader changes
 	term     uint64
+	voters   []*pb.Voter
 	nodes    []*node // those of the allocation that has the job
 	sessions []*node // by number, from 1
 	requests uint64
@@ -111,7 +112,7 @@ func (w *world) claim(nodes []*node) catalog.Catalog {
 // lead starts a term, to which the allocation's nodes and any donors connect at once.
 func (w *world) lead(cat catalog.Catalog, donors ...*node) {
 	w.term++
-	w.cat, w.sessions, w.status = cat, nil, nil
+	w.cat, w.sessions, w.status, w.voters = cat, nil, nil, nil
 	w.intake += timed(func() {
 		w.leader = coordinator.New(coordinator.Config{Hello: w.nodes[0].up.Hello, Term: w.term, Nonce: w.term}, cat, w.now)
 	})
@@ -197,9 +198,11 @@ func (w *world) beat() {
 }
 
 func (w *world) seat() {
-	if voters := w.leader.WantedVoters(); voters != nil {
-		w.leader.SetVoters(voters)
+	same := func(a, b *pb.Voter) bool { return a.Name == b.Name }
+	if wanted := w.leader.WantedVoters(); wanted != nil && !slices.EqualFunc(wanted, w.voters, same) {
+		w.voters = wanted
 	}
+	w.leader.SetVoters(w.voters)
 }
 
 func (w *world) release(out coordinator.Output) {

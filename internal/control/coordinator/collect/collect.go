@@ -36,18 +36,20 @@ type Collector struct {
 	kept       catalog.Retention
 	toldLonger bool // that the store's rule is longer
 
-	inDoubt     bool              // no copy is dropped that is not accounted for
-	toldAll     bool              // see wasToldAll
-	collected   map[call]bool     // by this leader, of earlier runs or before the epoch had saved
-	expired     map[uint64]bool   // the bundles that the nodes then had of earlier epochs' ones
-	secure      map[call]bool     // as of the last Review
-	lasting     map[call]bool     // likewise
-	missingPins []*pb.PinnedCall  // whose copies stay, though they are of no checkpoint here
-	mayBePins   bool              // so do those of unknown runs, since a rollback was to pin whatever it left
-	begunHere   map[string]bool   // the runs that have begun in this epoch before its first save, and so have no record elsewhere
-	callsMade   map[string]uint64 // by run; see noteCallsMade
-	callsNoted  int               // changes of that
-	strays      map[string]time.Time
+	inDoubt     bool                 // no copy is dropped that is not accounted for
+	toldAll     bool                 // see wasToldAll
+	collected   map[call]bool        // by this leader, of earlier runs or before the epoch had saved
+	expired     map[uint64]bool      // the bundles that the nodes then had of earlier epochs' ones
+	secure      map[call]bool        // as of the last Review
+	lasting     map[call]bool        // likewise
+	missingPins []*pb.PinnedCall     // whose copies stay, though they are of no checkpoint here
+	mayBePins   bool                 // so do those of unknown runs, since a rollback was to pin whatever it left
+	begunHere   map[string]bool      // the runs that have begun in this epoch before its first save, and so have no record elsewhere
+	callsMade   map[string]uint64    // by run; see noteCallsMade
+	callsNoted  int                  // changes of that
+	strays      map[string]time.Time // by run: when its copies may go
+	straysGone  int                  // that have been forgotten
+	straysSwept time.Time
 
 	gate gate
 	roomState
@@ -127,6 +129,23 @@ func (co *Collector) Step(verifying []uint64) {
 		co.begunHere[run.Id] = true
 	}
 	co.noteCallsMade()
+	co.forgetStrays()
+}
+
+// forgetStrays drops the runs whose time is up, and of which no node lists a copy any more.
+func (co *Collector) forgetStrays() {
+	if len(co.strays) == 0 || co.term.Since(co.straysSwept) < timing.Sweep {
+		return
+	}
+	held := map[string]bool{}
+	for _, n := range co.fleet.All() {
+		for _, h := range n.Up().GetReport().GetHoldings() {
+			held[h.Run] = true
+		}
+	}
+	before := len(co.strays)
+	maps.DeleteFunc(co.strays, func(run string, due time.Time) bool { return !held[run] && co.term.Now().After(due) })
+	co.straysGone, co.straysSwept = co.straysGone+before-len(co.strays), co.term.Now()
 }
 
 // restMayCome reports whether nodes that have just begun to join, or that k names and are away, may make it whole.

@@ -29,6 +29,7 @@ func (co *Collector) Review() Grounds {
 		missingPins: len(co.missingPins), vanishedRuns: co.runs.Vanished(), damaged: co.copies.CountDamaged(), collected: len(co.collected), lacking: co.copies.CountLacking(),
 		callsNoted: co.callsNoted, toldAll: co.toldAll,
 	}
+	g.strayRuns = co.straysGone
 	for _, due := range co.strays {
 		if co.term.Now().After(due) {
 			g.strayRuns++

@@ -1,14 +1,11 @@
 package handover
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
-	"halyard.example/kedge/internal/control/coordinator/repair"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -32,22 +29,21 @@ func (h *Handover) stepDonors() {
 		}
 		h.fleet.Forget(overdue)
 	}
-	if h.mayGoBack() || h.cat.Cession != nil || h.dependence() != "" {
-		h.proofs.Close()
+	if h.mayGoBack() || h.cat.Cession != nil {
+		h.judge.Reset()
 		return
-	} else if !h.proofs.Hold(h.readsBack) {
+	} else if !h.judge.MayGo(h.hindrance(), h.readsBack) {
 		return
 	}
 	for _, k := range h.cat.Checkpoints {
-		if id := k.Record.Id; h.proofs.Needed(k) && h.collector.ReadsBack(id) && !h.readsBack(id) {
+		if id := k.Record.Id; h.judge.NeedsProof(k) && h.collector.ReadsBack(id) && !h.readsBack(id) {
 			h.term.Event(&pb.Event{Kind: "keep", Id: id, Step: k.Record.Step,
 				Detail: "the keepers lack room for its copies, so those go with the old nodes; its files in the store were seen but not read back, and `kedge verify` reads them"})
 		}
 	}
-	h.proofs.Close()
 	h.tell("the job no longer needs allocation " + strings.Join(h.cat.Next.Handover.Donors, ", "))
 	donors := slices.DeleteFunc(slices.Clone(h.fleet.Heard()), func(n *fleet.Node) bool { return !n.Donor() })
-	repair.TakeLeave(donors, h.dismiss, h.tasks, h.copies, h.collector)
+	h.judge.Release(donors, h.dismiss)
 	h.fleet.DismissOutsiders()
 	h.term.Log(&pb.Entry{Op: &pb.Entry_ReleaseDonors{ReleaseDonors: true}})
 	h.term.StepAgain()
@@ -87,7 +83,7 @@ func (h *Handover) mayReturn(allocation string) bool {
 
 // patience returns how long a donor that is away stays in the roster, and whether anything is known to be missing.
 func (h *Handover) patience() (wait time.Duration, needed bool) {
-	stranded := func(k *pb.Checkpoint) bool { return h.atStake(k) && !h.copies.Whole(k) }
+	stranded := func(k *pb.Checkpoint) bool { return h.judge.AtStake(k) && !h.copies.Whole(k) }
 	onlyInStore := func(b *pb.Bundle) bool { return len(h.copies.Holders(b)) == 0 }
 	switch newest, _ := h.cat.Choose(h.copies.Whole); {
 	case h.fleet.Recovering():
@@ -99,33 +95,13 @@ func (h *Handover) patience() (wait time.Duration, needed bool) {
 	return h.fleet.ReconnectTime(), false
 }
 
-// atStake reports whether k is kept, and would be lost with the nodes' copies.
-func (h *Handover) atStake(k *pb.Checkpoint) bool {
-	stays := h.copies.IsLocal(k.Record.Id) || !h.copies.Retaining()
-	return stays && !catalog.Secure(k) && h.cat.History().Usable(k) && (!h.cat.Relic(k) || h.copies.Whole(k))
-}
-
-// dependence says why the donors may still be needed, or is empty.
-func (h *Handover) dependence() string {
+// hindrance says why the donors must stay for nodes that have yet to come, or is empty.
+func (h *Handover) hindrance() string {
 	if !h.cat.Recalled || !h.fleet.Gathered() || h.cat.Next.RosterAllocation != h.cat.Next.Allocation || h.term.Since(h.recalled) < h.term.RestoreWait()+h.fleet.ReconnectTime() {
 		return "the nodes are still joining"
 	}
 	if away := slices.DeleteFunc(h.fleet.Absent(), func(n *fleet.Node) bool { return !n.Outsider() }); len(away) > 0 {
 		return fleet.Names(away) + " may have copies that the job needs"
 	}
-	for _, k := range slices.Backward(h.cat.Checkpoints) {
-		if h.atStake(k) && h.unsettled(k) && !h.copies.Lost(k) && !h.collector.BeyondRepair(k) {
-			return fmt.Sprintf("checkpoint %d (step %d) is neither durable nor in enough of the new domains", k.Record.Id, k.Record.Step)
-		}
-	}
-	if h.fleet.Overdue() { // it may have died with a copy that was counted
-		return "a node has not answered"
-	}
 	return ""
-}
-
-// unsettled reports whether k has yet to reach enough new domains. A file of an unfinished drain is none.
-func (h *Handover) unsettled(k *pb.Checkpoint) bool {
-	health := h.copies.HealthOf(k)
-	return len(health.Short()) > 0 || h.copies.Whole(k) && (health.Exposed() > 0 && !k.Durable() || !h.confirmer.Recorded(k))
 }

@@ -4,6 +4,7 @@
 package handover
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/keepers"
+	"halyard.example/kedge/internal/control/coordinator/leave"
 	"halyard.example/kedge/internal/control/coordinator/runs"
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
@@ -27,34 +29,33 @@ type Handover struct {
 	term      *term.Term
 	fleet     *fleet.Fleet
 	copies    *copies.Copies
-	confirmer *confirm.Confirmer
 	runs      *runs.Runs
-	tasks     *tasks.Tasks
-	work      *storework.Work
 	attempts  *attempts.Attempts
 	collector *collect.Collector
 	keepers   *keepers.Keepers
 
 	lobby
-	proofs   *storework.Proofs // once nothing else keeps the donors
-	recalled time.Time         // when a donor that had been given up came back
-	ceding   bool              // the store is being told
-	halted   bool              // by its user, so the job goes neither on to a successor nor back to the donors
-	attended bool              // a launcher has told this leader that it supervises the job
-	forgone  bool              // by a donor, which would not take the job back
+	judge    *leave.Judge
+	effort   int       // that this step has left for trials of keepers
+	recalled time.Time // when a donor that had been given up came back
+	ceding   bool      // the store is being told
+	halted   bool      // by its user, so the job goes neither on to a successor nor back to the donors
+	attended bool      // a launcher has told this leader that it supervises the job
+	forgone  bool      // by a donor, which would not take the job back
 }
 
 // New returns the Handover of a new leader.
 func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirmer, ru *runs.Runs, ts *tasks.Tasks, wk *storework.Work, at *attempts.Attempts, co *collect.Collector, ke *keepers.Keepers) *Handover {
 	return &Handover{
-		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi, runs: ru, tasks: ts, work: wk, attempts: at, collector: co, keepers: ke,
-		lobby: lobby{waiting: map[uint64]*pb.Hello{}, bids: map[string]*bid{}}, proofs: wk.NewProofs(),
+		cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, runs: ru, attempts: at, collector: co, keepers: ke,
+		lobby: newLobby(), judge: leave.New(tm, fl, cp, wi, ts, wk, co),
 	}
 }
 
 // Step follows retention and repair.
 func (h *Handover) Step() {
 	h.stepCession()
+	h.stepBids()
 	if h.cat.HasDonors() {
 		h.stepDonors()
 	}
@@ -85,15 +86,15 @@ func (h *Handover) Describe(s *pb.Status, supervised time.Time) {
 	if h.unbegun() {
 		s.Handover.UnattendedMs = min(h.term.Since(supervised), h.term.Since(h.term.Started())).Milliseconds()
 	}
-	switch dependence := h.dependence(); {
+	switch dependence := cmp.Or(h.hindrance(), h.judge.Dependence()); {
 	case !h.cat.HasDonors():
 		s.Handover.Secured, s.Handover.Waiting = true, "the store log has yet to say so"
 	case dependence != "":
 		s.Handover.Waiting = dependence
-	case h.proofs.Begun():
+	case h.judge.Proving():
 		s.Handover.Waiting = "the store's files are being checked before the old nodes' copies go"
 	default:
-		s.Handover.Secured, s.Handover.Waiting = !slices.ContainsFunc(h.cat.Checkpoints, h.proofs.Needed), "the job has yet to settle on its new nodes"
+		s.Handover.Secured, s.Handover.Waiting = !slices.ContainsFunc(h.cat.Checkpoints, h.judge.NeedsProof), "the job has yet to settle on its new nodes"
 	}
 }
 

@@ -18,10 +18,39 @@ const offerLasts = 15 * time.Second
 // No other part of the leader knows of them, so nothing can come to depend on one.
 type lobby struct {
 	waiting   map[uint64]*pb.Hello // by session
+	sessions  map[string]uint64    // by name
+	parties   map[string]*party    // by allocation
 	dismissed []Farewell           // they have yet to be told
 	offer     offer
 	bids      map[string]*bid // by allocation
 	lastDrain lastDrain
+}
+
+func newLobby() lobby {
+	return lobby{waiting: map[uint64]*pb.Hello{}, sessions: map[string]uint64{}, parties: map[string]*party{}, bids: map[string]*bid{}}
+}
+
+// party is the nodes of one allocation in the lobby.
+type party struct {
+	nodes   map[string]*pb.Hello // by name
+	keepers int
+	inOrder []*pb.Hello // of their names; nil after a change, since a status may have the last list
+}
+
+func (p *party) list() []*pb.Hello {
+	if p.inOrder == nil {
+		p.inOrder = slices.SortedFunc(maps.Values(p.nodes), func(a, b *pb.Hello) int { return cmp.Compare(a.Name, b.Name) })
+	}
+	return p.inOrder
+}
+
+func (l *lobby) enter(session uint64, hello *pb.Hello) {
+	l.Leave(l.sessions[hello.Name])
+	p := cmp.Or(l.parties[hello.Allocation], &party{nodes: map[string]*pb.Hello{}})
+	l.waiting[session], l.sessions[hello.Name], l.parties[hello.Allocation] = hello, session, p
+	if p.nodes[hello.Name], p.inOrder = hello, nil; hello.Keeper {
+		p.keepers++
+	}
 }
 
 // Farewell is the last message for a donor's session.
@@ -49,8 +78,7 @@ func (h *Handover) Receive(session uint64, first *pb.Up) bool {
 	case allocation == h.cat.Stored.Allocation, slices.Contains(h.cat.Next.Handover.GetDonors(), allocation):
 		return false
 	case first.Successor:
-		maps.DeleteFunc(h.waiting, func(_ uint64, other *pb.Hello) bool { return other.Name == first.Hello.Name })
-		h.waiting[session] = first.Hello
+		h.enter(session, first.Hello)
 	case slices.Contains(h.cat.Next.MissedDonors, allocation) && h.cat.Cession == nil:
 		h.recalled = h.term.Now()
 		h.term.Log(&pb.Entry{Op: &pb.Entry_RecallDonors{RecallDonors: true}})
@@ -63,7 +91,22 @@ func (h *Handover) Receive(session uint64, first *pb.Up) bool {
 }
 
 // Leave takes in the end of any session.
-func (l *lobby) Leave(session uint64) { delete(l.waiting, session) }
+func (l *lobby) Leave(session uint64) {
+	hello := l.waiting[session]
+	if hello == nil {
+		return
+	}
+	p := l.parties[hello.Allocation]
+	delete(l.waiting, session)
+	delete(l.sessions, hello.Name)
+	delete(p.nodes, hello.Name)
+	if p.inOrder = nil; hello.Keeper {
+		p.keepers--
+	}
+	if len(p.nodes) == 0 {
+		delete(l.parties, hello.Allocation)
+	}
+}
 
 // Released returns the farewells that may go out. Until the store log has dropped the donors, a later epoch would count on them.
 func (h *Handover) Released() (farewells []Farewell) {
@@ -73,13 +116,12 @@ func (h *Handover) Released() (farewells []Farewell) {
 	return farewells
 }
 
-func (l *lobby) nodesOf(allocation string) (count int) {
-	for _, hello := range l.waiting {
-		if hello.Allocation == allocation {
-			count++
-		}
-	}
-	return count
+func (l *lobby) nodesOf(allocation string) int {
+	return len(cmp.Or(l.parties[allocation], &party{}).nodes)
+}
+
+func (l *lobby) keepersOf(allocation string) int {
+	return cmp.Or(l.parties[allocation], &party{}).keepers
 }
 
 // ready reports whether an allocation's offer stands, and it has lost no node since.
@@ -98,7 +140,7 @@ func (h *Handover) Offer(command *pb.Command) error {
 		return nil
 	case holder != from:
 		return errcode.New(errcode.Denied, "allocation %q has taken the job over first", holder)
-	case len(h.keepersOf(to)) > 0:
+	case h.keepersOf(to) > 0:
 		h.takeBid(command)
 		return nil
 	case h.offer.allocation != to && h.ready(h.offer.allocation):
@@ -118,16 +160,10 @@ func (h *Handover) Offer(command *pb.Command) error {
 func (h *Handover) WaitingNodes() int { return len(h.waiting) }
 
 func (h *Handover) successors() (all []*pb.Successor) {
-	inOrder := func(a, b *pb.Hello) int {
-		return cmp.Or(cmp.Compare(a.Allocation, b.Allocation), cmp.Compare(a.Name, b.Name))
-	}
-	for _, hello := range slices.SortedFunc(maps.Values(h.waiting), inOrder) {
-		if len(all) == 0 || all[len(all)-1].Allocation != hello.Allocation {
-			all = append(all, &pb.Successor{Allocation: hello.Allocation, Ready: h.ready(hello.Allocation), Keepers: hello.Keeper})
-			h.describeBid(all[len(all)-1])
-		}
-		last := all[len(all)-1]
-		last.Nodes = append(last.Nodes, hello)
+	for _, allocation := range slices.Sorted(maps.Keys(h.parties)) {
+		nodes := h.parties[allocation].list()
+		all = append(all, &pb.Successor{Allocation: allocation, Ready: h.ready(allocation), Keepers: nodes[0].Keeper, Nodes: nodes})
+		h.describeBid(all[len(all)-1])
 	}
 	return all
 }

@@ -22,6 +22,18 @@ type bid struct {
 	standsBy bool
 	end      time.Time // zero if they have no limit
 	unfit    string    // why so many nodes as the offer has cannot hold the checkpoints
+	judged   bool      // that is known, if only as of an earlier trial
+	told     bool      // the event that it is ready stands
+	trial    *trial
+}
+
+// trial finds whether some keepers have the room for some bundles. Among thousands of nodes it takes several steps.
+type trial struct {
+	shelves  []placement.Shelf
+	sizes    []int64
+	count    int                 // of checkpoints
+	shelving *placement.Shelving // nil once it has ended
+	unfit    string              // unless it has ended, and all fits
 }
 
 // lastDrain is what the job's launcher has said of its end.
@@ -46,26 +58,46 @@ func (h *Handover) after(ms int64) time.Time {
 	return h.term.Now().Add(time.Duration(ms) * time.Millisecond)
 }
 
-func (l *lobby) keepersOf(allocation string) (keepers []*pb.Hello) {
-	for _, hello := range l.waiting {
-		if hello.Allocation == allocation && hello.Keeper {
-			keepers = append(keepers, hello)
-		}
-	}
-	return keepers
-}
-
 // takeBid takes in a TAKE_OVER by keepers. The status shows whether they will do.
 func (h *Handover) takeBid(command *pb.Command) {
 	maps.DeleteFunc(h.bids, func(_ string, b *bid) bool { return h.term.Since(b.at) >= offerLasts })
-	known := h.ready(command.To)
 	b := cmp.Or(h.bids[command.To], &bid{first: h.term.Now()})
+	b.told = b.told && h.ready(command.To)
 	b.allocation, b.at, b.standsBy, b.end = command.To, h.term.Now(), command.Wait, h.after(command.LeftMs)
-	if b.unfit != "" || h.runs.ConnectedRanks() > 0 && !h.cat.Run.GetStop() {
-		b.nodes = 0 // so their room is judged again. Once the job has stopped for them, a refusal would come too late
+	// Their room is judged again. Once the job has stopped for them, a refusal would come too late.
+	if h.bids[command.To] = b; b.unfit != "" || h.runs.ConnectedRanks() > 0 && !h.cat.Run.GetStop() {
+		b.nodes = 0
 	}
-	if h.bids[command.To] = b; !known && h.ready(command.To) {
-		h.tell(fmt.Sprintf("allocation %s is ready to keep the job's checkpoints, with %d nodes", command.To, b.nodes))
+	h.stepBid(b)
+}
+
+// stepBids keeps the verdicts on the keepers' room up to date.
+func (h *Handover) stepBids() {
+	h.effort = placement.StepEffort
+	for _, name := range slices.Sorted(maps.Keys(h.bids)) {
+		if h.term.Since(h.bids[name].at) < offerLasts {
+			h.stepBid(h.bids[name])
+		}
+	}
+}
+
+// stepBid judges the nodes that are there now, so the loss of one need not end the bid. Until that is done, the last verdict stands.
+func (h *Handover) stepBid(b *bid) {
+	if keepers := h.keepersOf(b.allocation); keepers == 0 {
+		return
+	} else if keepers != b.nodes {
+		b.nodes, b.trial = keepers, h.trialOf(b)
+	}
+	if t := b.trial; t.shelving != nil && !t.shelving.Settle(&h.effort) {
+		h.term.StepAgain()
+		return
+	} else if t.shelving != nil && t.shelving.Fits {
+		t.unfit = ""
+	}
+	b.trial.shelving, b.unfit, b.judged = nil, b.trial.unfit, true
+	if !b.told && h.ready(b.allocation) {
+		b.told = true
+		h.tell(fmt.Sprintf("allocation %s is ready to keep the job's checkpoints, with %d nodes", b.allocation, b.nodes))
 	}
 }
 
@@ -83,15 +115,12 @@ func (h *Handover) refusal(b *bid) string {
 }
 
 func (h *Handover) stands(b *bid) bool {
-	return h.term.Since(b.at) < offerLasts && h.nodesOf(b.allocation) > 0
+	return b.judged && h.term.Since(b.at) < offerLasts && h.nodesOf(b.allocation) > 0
 }
 
-// flaw judges the nodes that are there now, so the loss of one need not end the bid.
+// flaw says why some keepers will not do, or is empty.
 // Keepers that outlast the job's allocation are always a better place for the drain, however long that has become.
 func (h *Handover) flaw(b *bid) string {
-	if keepers := h.keepersOf(b.allocation); len(keepers) != b.nodes {
-		b.nodes, b.unfit = len(keepers), h.misfit(keepers)
-	}
 	left := b.end.Sub(h.term.Now()).Round(time.Second)
 	switch outlasts := !h.lastDrain.deadline.IsZero() && b.end.After(h.lastDrain.deadline); {
 	case b.unfit != "" || b.end.IsZero() || outlasts:
@@ -104,36 +133,40 @@ func (h *Handover) flaw(b *bid) string {
 	return ""
 }
 
-// misfit says why some keepers could not hold all that a stop may leave undrained, or is empty.
-func (h *Handover) misfit(keepers []*pb.Hello) string {
-	slices.SortFunc(keepers, func(a, b *pb.Hello) int { return cmp.Compare(a.Name, b.Name) })
+// trialOf begins one of whether a bid's keepers could hold all that a stop may leave undrained. It returns the last if that was of the same.
+func (h *Handover) trialOf(b *bid) *trial {
+	keepers := slices.DeleteFunc(slices.Clone(h.parties[b.allocation].list()), func(k *pb.Hello) bool { return !k.Keeper })
 	sizes, slack := h.bundleSizes()
+	largest := slices.Max(append([]int64{0}, sizes...))
 	cover, shelves := placement.NewCover(2), make([]placement.Shelf, len(keepers))
 	var room, bytes int64
 	zoning := fleet.Zoning(h.fleet.Live())
 	for i, k := range keepers {
 		shelves[i] = placement.Shelf{Name: k.Name, Place: placement.PlaceIn(zoning, k), Room: k.Room - sizing.KeeperFetches*slack}
 		cover.Add(shelves[i].Place)
-		if k.Diskless && len(sizes) > 0 {
-			shelves[i].Room -= slices.Max(sizes)
+		if k.Diskless {
+			shelves[i].Room -= largest
 		}
 		room += min(k.Room, maxRoom)
 	}
-	if !cover.Suffices() && cover.Racks() > 1 {
-		return fmt.Sprintf("they are all in one domain, %s, whose loss would take every copy, and the job is to outlive that; ask for some nodes outside it", shelves[0].Place.Zone)
-	} else if !cover.Suffices() {
-		return "they are all in one domain, whose loss would take every copy; ask for nodes in two racks or more"
+	t := &trial{shelves: shelves, sizes: sizes, count: h.mostUndrained()}
+	switch last := b.trial; {
+	case last != nil && last.count == t.count && slices.Equal(last.sizes, sizes) && slices.Equal(last.shelves, shelves):
+		return last
+	case !cover.Suffices() && cover.Racks() > 1:
+		t.unfit = fmt.Sprintf("they are all in one domain, %s, whose loss would take every copy, and the job is to outlive that; ask for some nodes outside it", shelves[0].Place.Zone)
+	case !cover.Suffices():
+		t.unfit = "they are all in one domain, whose loss would take every copy; ask for nodes in two racks or more"
+	default:
+		wanted, parcels := min(max(2, int(h.term.Settings().Copies)), cover.Racks()), make([]placement.Parcel, 0, t.count*len(sizes))
+		for _, size := range slices.Repeat(sizes, t.count) {
+			parcels, bytes = append(parcels, placement.Parcel{Bytes: size}), bytes+size
+		}
+		t.shelving, t.unfit = placement.Shelve(parcels, shelves, wanted), fmt.Sprintf(
+			"their %d nodes have %v of room, and %d copies of %d checkpoints take %v, in as many domains; ask for more nodes, or lower --keep",
+			len(keepers), units.Size(room), wanted, t.count, units.Size(int64(wanted)*bytes))
 	}
-	count, wanted := h.mostUndrained(), min(max(2, int(h.term.Settings().Copies)), cover.Racks())
-	var parcels []placement.Parcel
-	for _, size := range slices.Repeat(sizes, count) {
-		parcels, bytes = append(parcels, placement.Parcel{Bytes: size}), bytes+size
-	}
-	if _, fits := placement.Shelve(parcels, shelves, wanted); !fits {
-		return fmt.Sprintf("their %d nodes have %v of room, and %d copies of %d checkpoints take %v, in as many domains; ask for more nodes, or lower --keep",
-			len(keepers), units.Size(room), wanted, count, units.Size(int64(wanted)*bytes))
-	}
-	return ""
+	return t
 }
 
 // maxRoom keeps a sum from overflowing, if nodes have no cap.
@@ -159,7 +192,7 @@ func (h *Handover) bundleSizes() (sizes []int64, slack int64) {
 func (h *Handover) mostUndrained() int {
 	count := h.fleet.Keep()
 	for _, k := range h.cat.Checkpoints {
-		if id := k.Record.Id; h.atStake(k) && h.collector.BoundForStore(id) {
+		if id := k.Record.Id; h.judge.AtStake(k) && h.collector.BoundForStore(id) {
 			count++
 		}
 	}

@@ -13,9 +13,48 @@ import (
 // If the keepers lack the room, the next try has one part in growth more of them.
 const growth = 16
 
-// choose returns the keepers: the leader, those that are to stay and are up, and as many more as are wanted, or as the copies need.
-// Otherwise it says why no choice will do.
-func (ke *Keepers) choose(wish *pb.Shrink, zones map[string]string) (keepers *pb.Keepers, why string) {
+// choice is a search for keepers: the leader, those that are to stay and are up, and as many more as are wanted, or as the copies need.
+// It tries ever more of a line of candidates, which may take many steps.
+type choice struct {
+	Keepers *pb.Keepers // once it has ended, unless no choice will do
+	Why     string      // otherwise
+
+	found        *pb.Keepers // without its names
+	refusal      string
+	needed       []*pb.Checkpoint
+	line         []placement.Shelf
+	lacking      []int64 // by count: the least bytes that so many would have to fetch
+	count, limit int
+	copies       int
+	try          *placement.Shelving
+}
+
+// choose moves a choice on, or begins one if it is nil or its checkpoints are no longer the needed ones. Until it has ended, it asks for more steps.
+func (ke *Keepers) choose(c *choice, wish *pb.Shrink, zones func() map[string]string) *choice {
+	if c == nil || !slices.Equal(c.needed, ke.needed()) {
+		c = ke.beginChoice(wish, zones())
+	}
+	for c.count <= c.limit && ke.effort > 0 {
+		if c.try == nil {
+			c.try = ke.beginTry(c)
+		}
+		if c.try != nil && !c.try.Settle(&ke.effort) {
+			break
+		} else if c.try != nil && c.try.Fits {
+			c.Keepers, c.found.Names = c.found, namesOf(c.line[:c.count])
+			return c
+		}
+		c.try, c.count = nil, min(c.count+1+c.count/growth, max(c.count+1, c.limit))
+	}
+	if c.count > c.limit {
+		c.Why = c.refusal
+	} else {
+		ke.term.StepAgain()
+	}
+	return c
+}
+
+func (ke *Keepers) beginChoice(wish *pb.Shrink, zones map[string]string) *choice {
 	wanted, most := wish.GetWanted(), wish.GetMost()
 	needed, own := ke.needed(), slices.Concat(ke.fleet.Live(), ke.fleet.Keepers.Leavers())
 	stays := map[string]bool{ke.term.Config().Hello.Name: true}
@@ -40,18 +79,34 @@ func (ke *Keepers) choose(wish *pb.Shrink, zones map[string]string) (keepers *pb
 	count, copies := max(len(line), int(wanted)), max(2, min(int(ke.term.Settings().Copies), racksOf(own)))
 	line = append(line, placement.Recruit(line, sound)...)
 	line = append(line, placement.Recruit(line, doubted)...)
-	for limit := min(max(count, int(most)), len(own)-1); count <= limit; count = min(count+1+count/growth, max(count+1, limit)) {
-		for count < limit && !placement.Balanced(line[:count]) {
-			count++
-		}
-		if names, fits := ke.suffice(line[:count], needed, copies); fits {
-			return &pb.Keepers{Names: names, Zones: zones, Wanted: wanted, Most: most, Grows: wish.GetGrows()}, ""
-		}
+	c := &choice{
+		found:  &pb.Keepers{Zones: zones, Wanted: wanted, Most: most, Grows: wish.GetGrows()},
+		needed: needed, line: line, lacking: ke.leastToFetch(line, s, copies), count: count, limit: min(max(count, int(most)), len(own)-1), copies: copies,
 	}
+	c.refusal = fmt.Sprintf("no %d of its %d nodes are spread evenly enough, and have the room for %d copies of what the store lacks", min(int(max(most, wanted)), len(own)-1), len(own), copies)
 	if len(stays) >= len(own) || int(wanted) >= len(own) {
-		return nil, fmt.Sprintf("all %d would be keepers", len(own))
+		c.refusal = fmt.Sprintf("all %d would be keepers", len(own))
 	}
-	return nil, fmt.Sprintf("no %d of its %d nodes are spread evenly enough, and have the room for %d copies of what the store lacks", min(int(max(most, wanted)), len(own)-1), len(own), copies)
+	return c
+}
+
+// leastToFetch returns, for each count of keepers from the line, the bytes of all copies less those that they have or are fetching.
+func (ke *Keepers) leastToFetch(line []placement.Shelf, s stock, copies int) []int64 {
+	lacking, sizes := make([]int64, len(line)+1), make(map[uint64]int64, len(s.items))
+	for i, it := range s.items {
+		sizes[it.bundle().Id], lacking[0] = s.parcels[i].Bytes, lacking[0]+int64(copies)*s.parcels[i].Bytes
+	}
+	for i, shelf := range line {
+		n := ke.fleet.Named(shelf.Name)
+		lacking[i+1] = lacking[i]
+		for _, h := range n.Up().GetReport().GetHoldings() {
+			lacking[i+1] -= sizes[h.Bundle]
+		}
+		for _, t := range ke.tasks.Of(n) {
+			lacking[i+1] -= sizes[t.Bundle().GetId()]
+		}
+	}
+	return lacking
 }
 
 // withWriters moves the candidates that are writing to the store into the line, as far as that leaves it room and balance.
@@ -68,20 +123,29 @@ func (ke *Keepers) withWriters(line, candidates []placement.Shelf, wanted int) (
 	return line, rest
 }
 
-// suffice reports whether these keepers can have all that is needed, and can go on without any one domain. It also returns their names.
-func (ke *Keepers) suffice(shelves []placement.Shelf, needed []*pb.Checkpoint, copies int) (names []string, fits bool) {
-	cover := placement.NewCover(copies)
+// beginTry takes as many more keepers as can go on without any one domain. It returns nil if those plainly cannot have all that is needed.
+func (ke *Keepers) beginTry(c *choice) *placement.Shelving {
+	c.count = placement.BalancedFrom(c.line[:c.limit], c.count)
+	shelves, cover := c.line[:c.count], placement.NewCover(c.copies)
 	for _, shelf := range shelves {
-		names = append(names, shelf.Name)
 		cover.Add(shelf.Place)
 	}
+	if !cover.Suffices() || !placement.Balanced(shelves) || !placement.MayFit(shelves, c.lacking[c.count]) {
+		return nil
+	}
+	keeps := make(map[*fleet.Node]bool, len(shelves))
+	for _, shelf := range shelves {
+		keeps[ke.fleet.Named(shelf.Name)] = true
+	}
+	return placement.Shelve(ke.stockOf(c.needed, func(n *fleet.Node) bool { return keeps[n] }).parcels, shelves, c.copies)
+}
+
+func namesOf(shelves []placement.Shelf) (names []string) {
+	for _, shelf := range shelves {
+		names = append(names, shelf.Name)
+	}
 	slices.Sort(names)
-	s := ke.stockOf(needed, func(n *fleet.Node) bool {
-		_, found := slices.BinarySearch(names, n.Name())
-		return found
-	})
-	_, fits = placement.Shelve(s.parcels, shelves, copies)
-	return names, fits && cover.Suffices() && placement.Balanced(shelves)
+	return names
 }
 
 // racksOf counts them, up to the most copies that there can be.

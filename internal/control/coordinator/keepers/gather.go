@@ -33,13 +33,15 @@ func (ke *Keepers) gather() {
 		}
 	}
 	if !slices.ContainsFunc(needed, func(k *pb.Checkpoint) bool { return ke.copies.HealthOf(k).Exposed() > 0 }) {
-		ke.plan = plan{}
+		ke.plan, ke.draft = plan{}, nil
 		return
 	}
 	idle := func(n *fleet.Node) bool { return len(ke.plan.queues[n]) == 0 && ke.hasTurn(n) }
 	outdated := !slices.Equal(needed, ke.plan.needed) || ke.plan.placed != ke.roles.Placed()
-	if outdated || ke.term.Since(ke.plan.made) >= ke.fleet.Pace().Heartbeat && slices.ContainsFunc(ke.fleet.Live(), idle) {
-		ke.makePlan(needed)
+	due := outdated || ke.draft != nil || ke.term.Since(ke.plan.made) >= ke.fleet.Pace().Heartbeat && slices.ContainsFunc(ke.fleet.Live(), idle)
+	if due && !ke.makePlan(needed) { // no fetch begins meanwhile, for the draft would not know of it
+		ke.term.StepAgain()
+		return
 	}
 	for _, n := range ke.fleet.Live() {
 		for ; len(ke.plan.queues[n]) > 0 && ke.hasTurn(n); ke.plan.queues[n] = ke.plan.queues[n][1:] {
@@ -92,19 +94,36 @@ func (ke *Keepers) lacksCopyOn(n *fleet.Node, b *pb.Bundle) bool {
 	return len(ke.copies.Holders(b)) > 0 && !cover.Suffices() && cover.Helps(n.Place())
 }
 
-// makePlan leaves out the keepers that are sick or have lately failed, unless their room is needed.
-func (ke *Keepers) makePlan(needed []*pb.Checkpoint) {
-	s := ke.stockOf(needed, (*fleet.Node).Keeper)
-	nodes := slices.DeleteFunc(slices.Clone(ke.fleet.Live()), ke.doubted)
-	to, fits := placement.Shelve(s.parcels, ke.shelvesOf(nodes, s), ke.fleet.CopiesWanted())
-	if !fits && len(nodes) < len(ke.fleet.Live()) {
-		nodes = ke.fleet.Live()
-		to, fits = placement.Shelve(s.parcels, ke.shelvesOf(nodes, s), ke.fleet.CopiesWanted())
+// draft is a plan in the making.
+type draft struct {
+	needed   []*pb.Checkpoint
+	placed   time.Time
+	stock    stock
+	nodes    []*fleet.Node // of the shelves
+	shelving *placement.Shelving
+}
+
+// makePlan reports whether it has got to its end in this step. It leaves out the keepers that are sick or have lately failed, unless their room is needed.
+func (ke *Keepers) makePlan(needed []*pb.Checkpoint) (made bool) {
+	d := ke.draft
+	shelve := func(nodes []*fleet.Node) {
+		d.nodes, d.shelving = nodes, placement.Shelve(d.stock.parcels, ke.shelvesOf(nodes, d.stock), ke.fleet.CopiesWanted())
 	}
-	ke.plan = plan{queues: map[*fleet.Node][]item{}, needed: needed, placed: ke.roles.Placed(), made: ke.term.Now(), noRoom: !fits}
-	for i, shelves := range to {
+	if d == nil || !slices.Equal(needed, d.needed) {
+		d = &draft{needed: needed, placed: ke.roles.Placed(), stock: ke.stockOf(needed, (*fleet.Node).Keeper)}
+		shelve(slices.DeleteFunc(slices.Clone(ke.fleet.Live()), ke.doubted))
+	}
+	if made = d.shelving.Advance(&ke.effort); !d.shelving.Fits && len(d.nodes) < len(ke.fleet.Live()) {
+		shelve(ke.fleet.Live())
+		made = d.shelving.Advance(&ke.effort)
+	}
+	if ke.draft = d; !made {
+		return false
+	}
+	ke.plan, ke.draft = plan{queues: map[*fleet.Node][]item{}, needed: needed, placed: d.placed, made: ke.term.Now(), noRoom: !d.shelving.Fits}, nil
+	for i, shelves := range d.shelving.To {
 		for _, shelf := range shelves {
-			ke.plan.queues[nodes[shelf]] = append(ke.plan.queues[nodes[shelf]], s.items[i])
+			ke.plan.queues[d.nodes[shelf]] = append(ke.plan.queues[d.nodes[shelf]], d.stock.items[i])
 		}
 	}
 	// IDs are random. In the record's order, all keepers would read from the same few racks at once.
@@ -113,6 +132,7 @@ func (ke *Keepers) makePlan(needed []*pb.Checkpoint) {
 			return cmp.Or(slices.Index(needed, a.checkpoint)-slices.Index(needed, b.checkpoint), cmp.Compare(a.bundle().Id, b.bundle().Id))
 		})
 	}
+	return true
 }
 
 // doubted reports whether other nodes are a better place for copies than n.

@@ -13,10 +13,12 @@ import (
 	"halyard.example/kedge/internal/control/coordinator/copies"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
 	"halyard.example/kedge/internal/control/coordinator/inspect"
+	"halyard.example/kedge/internal/control/coordinator/leave"
 	"halyard.example/kedge/internal/control/coordinator/roles"
 	"halyard.example/kedge/internal/control/coordinator/storework"
 	"halyard.example/kedge/internal/control/coordinator/tasks"
 	"halyard.example/kedge/internal/control/coordinator/term"
+	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -35,9 +37,12 @@ type Keepers struct {
 	collector *collect.Collector
 
 	plan      plan
+	draft     *draft  // of the next plan
+	rechoice  *choice // of other keepers than the catalog's
+	effort    int     // that this step has left for placements
 	sample    sample
 	fetched   int64 // by the fetches that have ended
-	proofs    *storework.Proofs
+	judge     *leave.Judge
 	dismissed []Farewell // they have yet to be told
 }
 
@@ -48,14 +53,14 @@ func New(
 ) *Keepers {
 	return &Keepers{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, confirmer: wi, tasks: ts,
-		inspector: in, work: wk, attempts: at, collector: co, proofs: wk.NewProofs(),
+		inspector: in, work: wk, attempts: at, collector: co, judge: leave.New(tm, fl, cp, wi, ts, wk, co),
 	}
 }
 
 // Step follows retention and repair.
 func (ke *Keepers) Step() {
-	if !ke.fleet.Keepers.Only() {
-		ke.plan = plan{}
+	if ke.effort = placement.StepEffort; !ke.fleet.Keepers.Only() {
+		ke.plan, ke.draft = plan{}, nil
 	} else if ke.cat.Recalled && ke.fleet.Gathered() {
 		ke.gather()
 	}
@@ -102,7 +107,7 @@ func (ke *Keepers) Status() *pb.KeepersStatus {
 	}
 	s := &pb.KeepersStatus{Nodes: ke.cat.Keepers.GetNames(), NoRoom: ke.plan.noRoom, Released: ke.shrunk()}
 	if ke.cat.Shrinks() {
-		s.Waiting = cmp.Or(ke.dependence(), "the store's files are being checked")
+		s.Waiting = cmp.Or(ke.judge.Dependence(), ke.hindrance(), "the store's files are being checked")
 	} else if !ke.cat.HasKeepers() {
 		for _, n := range ke.fleet.Live() {
 			s.Nodes = append(s.Nodes, n.Name())

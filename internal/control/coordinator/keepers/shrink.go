@@ -7,9 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator/fleet"
-	"halyard.example/kedge/internal/control/coordinator/repair"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -23,6 +21,7 @@ type Farewell struct {
 // Until the one entry that drops the leavers from the roster, nothing is given up, and any doubt calls it off.
 func (ke *Keepers) Shrink(wish *pb.Shrink) func() (done bool, err error) {
 	begun := false
+	var c *choice
 	return func() (bool, error) {
 		switch {
 		case ke.cat.HasKeepers():
@@ -33,18 +32,17 @@ func (ke *Keepers) Shrink(wish *pb.Shrink) func() (done bool, err error) {
 		case begun:
 			return true, keepsItsNodes(ke.cat.Keepers.CalledOff)
 		case !ke.mayJudge():
+			c = nil
 			return false, nil
 		}
-		var keepers *pb.Keepers
-		why := ke.obstacle()
-		if why == "" {
-			keepers, why = ke.choose(wish, ke.zones())
-		}
-		if why != "" {
+		if why := ke.obstacle(); why != "" {
 			return true, keepsItsNodes(why)
 		}
-		begun = true
-		ke.log(keepers, fmt.Sprintf("%d keepers gather what the store lacks", len(keepers.Names)))
+		if c = ke.choose(c, wish, ke.zones); c.Why != "" {
+			return true, keepsItsNodes(c.Why)
+		} else if begun = c.Keepers != nil; begun {
+			ke.log(c.Keepers, fmt.Sprintf("%d keepers gather what the store lacks", len(c.Keepers.Names)))
+		}
 		return false, nil
 	}
 }
@@ -92,62 +90,46 @@ func (ke *Keepers) obstacle() string {
 // stepShrinking replaces keepers that are lost, and releases the leavers once nothing depends on them.
 func (ke *Keepers) stepShrinking() {
 	if !ke.cat.Shrinks() || !ke.fleet.Keepers.Follow(ke.cat.Keepers) || !ke.fleet.Gathered() || !ke.copies.Retaining() {
-		ke.proofs.Close()
+		ke.rechoice = nil
+		ke.judge.Reset()
 		return
 	}
 	chosen, why := ke.cat.Keepers, ke.obstacle()
 	named := func(n *fleet.Node, name string) bool { return n.Name() == name }
 	wish := &pb.Shrink{Stay: chosen.Names, Wanted: ke.wantedNow(chosen), Most: chosen.Most, Grows: chosen.Grows}
 	outdated := wish.Wanted > chosen.Wanted || ke.plan.noRoom || !slices.EqualFunc(ke.fleet.Live(), chosen.Names, named)
-	if why == "" && outdated {
-		chosen, why = ke.choose(wish, chosen.Zones)
+	if why == "" && (outdated || ke.rechoice != nil) {
+		c := ke.choose(ke.rechoice, wish, chosen.GetZones)
+		if chosen, why, ke.rechoice = c.Keepers, c.Why, nil; chosen == nil && why == "" {
+			ke.rechoice = c
+			return
+		}
 	}
 	switch {
 	case why != "":
 		ke.log(&pb.Keepers{CalledOff: why}, "all nodes stay, since "+why)
 	case !slices.Equal(chosen.Names, ke.cat.Keepers.Names):
 		ke.log(chosen, fmt.Sprintf("the keepers have changed, and are now %d", len(chosen.Names)))
-	case ke.dependence() != "":
-		ke.proofs.Close()
-	case ke.proofs.Hold(ke.collector.ReadsBack):
-		ke.proofs.Close()
+	case ke.judge.MayGo(ke.hindrance(), ke.collector.ReadsBack):
 		ke.release()
 	}
 }
 
-// dependence says why the leavers are still needed. It is empty once the keepers alone have the votes, and every copy and record, in enough domains.
-func (ke *Keepers) dependence() string {
-	for _, k := range ke.needed() {
-		switch {
-		case catalog.Secure(k):
-		case ke.awaitsCopies(k):
-			return fmt.Sprintf("checkpoint %d (step %d) is being gathered", k.Record.Id, k.Record.Step)
-		case !k.Durable() && !ke.confirmer.Recorded(k):
-			return fmt.Sprintf("the record of checkpoint %d (step %d) is being synced", k.Record.Id, k.Record.Step)
-		}
-	}
+// hindrance says why the leavers must stay for the votes or the roster, or is empty.
+func (ke *Keepers) hindrance() string {
 	elsewhere := func(v *pb.Voter) bool { return !ke.roles.Seated(v) || !ke.fleet.Named(v.Name).Keeper() }
 	switch {
 	case slices.ContainsFunc(ke.roles.Voters(), elsewhere):
 		return "the votes are being moved"
 	case ke.term.StoreError() != "" || !ke.cat.Flushed(ke.cat.Version):
 		return "the store log cannot take the smaller roster yet"
-	case ke.fleet.Overdue():
-		return "a node has not answered"
 	}
 	return ""
 }
 
-// awaitsCopies reports whether a bundle of k has too few on the keepers. One that only the store has any more gains nothing from the leavers.
-func (ke *Keepers) awaitsCopies(k *pb.Checkpoint) bool {
-	return ke.copies.HealthOf(k).Exposed() > 0 && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool {
-		return len(ke.copies.Holders(b)) > 0 && !ke.copies.RedundantWith(b, nil, false)
-	})
-}
-
 func (ke *Keepers) release() {
 	leavers := ke.fleet.Keepers.Leavers()
-	repair.TakeLeave(leavers, ke.dismiss, ke.tasks, ke.copies, ke.collector)
+	ke.judge.Release(leavers, ke.dismiss)
 	ke.fleet.Keepers.DismissLeavers()
 	released := proto.CloneOf(ke.cat.Keepers)
 	released.Released = ke.cat.Version
@@ -167,8 +149,8 @@ func (ke *Keepers) shrunk() bool {
 
 // TurnsAway reports whether a new session is that of a leaver which has been released, and so is no member's.
 func (ke *Keepers) TurnsAway(session uint64, hello *pb.Hello) bool {
-	member := slices.Contains(ke.cat.Keepers.GetNames(), hello.Name) || hello.Allocation != ke.cat.Stored.Allocation
-	if !ke.cat.HasKeepers() || ke.cat.Shrinks() || member {
+	_, keeps := slices.BinarySearch(ke.cat.Keepers.GetNames(), hello.Name)
+	if !ke.cat.HasKeepers() || ke.cat.Shrinks() || keeps || hello.Allocation != ke.cat.Stored.Allocation {
 		return false
 	}
 	ke.dismiss(session)

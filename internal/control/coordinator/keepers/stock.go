@@ -55,9 +55,11 @@ func (ke *Keepers) stockOf(needed []*pb.Checkpoint, keeps func(*fleet.Node) bool
 			coming[t.Bundle().Id] = append(coming[t.Bundle().Id], t.Node.Place())
 		}
 	}
+	const toList = 64 // looks at a shelf that take as long as to list a bundle
 	var s stock
 	listed := map[uint64]bool{} // a rollback has its source's bundles
 	for _, k := range needed {
+		ke.effort -= toList * len(k.Record.Bundles)
 		for position, b := range k.Record.Bundles {
 			holders := ke.copies.Holders(b)
 			if listed[b.Id] || len(holders) == 0 || ke.copies.IsRotten(k, position) {

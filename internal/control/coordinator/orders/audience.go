@@ -3,6 +3,7 @@ package orders
 
 import (
 	"cmp"
+	"hash/maphash"
 	"reflect"
 	"time"
 
@@ -47,7 +48,10 @@ type Sender struct {
 
 	shared  *sharedOrders
 	grounds grounds
+	next    int // the position of the first node that was left for the next step
 	judged  int
+	seed    maphash.Seed
+	buffer  []byte
 	exam    uint64 // as in pb.Launcher
 }
 
@@ -58,17 +62,20 @@ func New(
 ) *Sender {
 	return &Sender{
 		cat: tm.Catalog(), term: tm, fleet: fl, roles: ro, copies: cp, confirmer: wi,
-		runs: ru, tasks: ts, attempts: at, restores: rs, collector: co, recaller: re,
+		runs: ru, tasks: ts, attempts: at, restores: rs, collector: co, recaller: re, seed: maphash.MakeSeed(),
 	}
 }
 
 // mail is what a node was last sent in its session.
-type mail struct{ sent *pb.Down }
+type mail struct {
+	sent   *pb.Down
+	digest uint64 // of that; 0 until it is needed
+}
 
 func mailOf(n *fleet.Node) *mail { return fleet.Notes[mail](n) }
 
 // StartAfresh takes in that n has a new session.
-func (se *Sender) StartAfresh(n *fleet.Node) { mailOf(n).sent = nil }
+func (se *Sender) StartAfresh(n *fleet.Node) { *mailOf(n) = mail{} }
 
 // NoteReport takes in that n has reported.
 func (se *Sender) NoteReport(n *fleet.Node, now time.Time) {
@@ -123,24 +130,67 @@ func (se *Sender) findGrounds() grounds {
 // Examine passes on the exam that `kedge run` asks for, if any.
 func (se *Sender) Examine(serial uint64) { se.exam = cmp.Or(serial, se.exam) }
 
+// nodesPerStep bounds a step. The other nodes' turn comes in the next, which follows at once.
+const nodesPerStep = 2048
+
 // Send sends each node whose orders may have changed its new ones, if they have.
 func (se *Sender) Send() (downs []Down) {
 	se.copies.Survey() // marks the nodes that have a surplus copy
 	shared, grounds := se.shareOrders(), se.findGrounds()
 	all := !shared.equal(se.shared) || !reflect.DeepEqual(grounds, se.grounds)
-	for _, n := range se.fleet.Heard() {
+	heard, first, turns := se.fleet.Heard(), se.next, nodesPerStep
+	se.next = 0
+	for i := range heard {
+		i = (first + i) % len(heard)
+		n := heard[i]
 		if !all && !n.Touched(se.term.Now()) && !se.copies.SourceMoved(mailOf(n).sent) {
 			continue
 		}
+		if turns--; turns == -1 {
+			se.next = i
+			se.term.StepAgain()
+		}
+		if turns < 0 && !se.roles.HoldsRecords(n) { // a save waits for those
+			n.Touch()
+			continue
+		}
 		n.Untouch()
-		if down := se.down(n, shared, se.judgeTouched); settled(down) != settled(mailOf(n).sent) || !proto.Equal(down, mailOf(n).sent) {
-			mailOf(n).sent = down
+		if down := se.down(n, shared, se.judgeTouched); se.replace(mailOf(n), down) {
 			downs = append(downs, Down{n.Session(), down})
 		}
 	}
 	se.shared, se.grounds = shared, grounds
 	se.copies.ForgetMoves()
 	return downs
+}
+
+// replace makes down what was last sent, and reports false if that is no change.
+func (se *Sender) replace(m *mail, down *pb.Down) bool {
+	if m.sent == nil || settled(down) != settled(m.sent) {
+		*m = mail{sent: down}
+		return true
+	}
+	if m.digest == 0 {
+		m.digest = se.digest(m.sent)
+	}
+	digest := se.digest(down)
+	if digest == m.digest && (digest != 0 || proto.Equal(down, m.sent)) {
+		return false
+	}
+	*m = mail{down, digest}
+	return true
+}
+
+// digest takes a fifth of the time of proto.Equal. It is 0 for orders with records, which are large, or with text that is not UTF-8.
+func (se *Sender) digest(down *pb.Down) uint64 {
+	if len(down.Keep) > 0 {
+		return 0
+	}
+	var err error
+	if se.buffer, err = (proto.MarshalOptions{Deterministic: true}).MarshalAppend(se.buffer[:0], down); err != nil {
+		return 0
+	}
+	return maphash.Bytes(se.seed, se.buffer)
 }
 
 // settled is what a save changes in every node's orders. To compare the whole of them takes as long as to work them out.

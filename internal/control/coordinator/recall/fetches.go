@@ -21,6 +21,7 @@ type wholeSet struct {
 	holders []holder
 	first   []int32 // by rank: the index of one holder
 	spread  []bool  // by rank: whether it has holders in two domains
+	scratch []uint32
 }
 
 // wholeSets returns the newest of each ordinal.
@@ -127,25 +128,28 @@ func (set *wholeSet) bring(n *fleet.Node, coming []*pb.Span) (fetches []*pb.Memo
 		}
 	}
 	byHolder := map[int32][]uint32{}
-	for _, rank := range slices.Compact(slices.Sorted(ranks.All(coming))) {
+	for rank := range ranks.All(coming) {
 		if rank < set.key.Size && !ranks.Contains(held, rank) {
 			byHolder[set.first[rank]] = append(byHolder[set.first[rank]], rank)
 		}
 	}
 	for _, i := range slices.Sorted(maps.Keys(byHolder)) {
 		h := set.holders[i]
-		fetches = append(fetches, &pb.MemoFetch{Set: h.Set, Ranks: ranks.Spans(byHolder[i]), DataAddress: h.node.Hello().DataAddress, Urgent: true})
+		fetches = append(fetches, &pb.MemoFetch{Set: h.Set, Ranks: ranks.Spans(slices.Compact(slices.Sorted(slices.Values(byHolder[i])))), DataAddress: h.node.Hello().DataAddress, Urgent: true})
 	}
 	return fetches
 }
 
 // lone returns those of the ranks whose memos are in only one domain.
 func (set *wholeSet) lone(own []*pb.Span) []*pb.Span {
-	var lone []uint32
+	lone := set.scratch[:0]
 	for rank := range ranks.All(own) {
 		if rank < set.key.Size && !set.spread[rank] {
 			lone = append(lone, rank)
 		}
+	}
+	if set.scratch = lone; len(lone) == ranks.Count(own) {
+		return own
 	}
 	return ranks.Spans(lone)
 }

@@ -29,10 +29,10 @@ func New(tm *term.Term, cp *copies.Copies) *Summarizer {
 
 // Step takes the IDs of the checkpoints whose bundles commands need.
 func (s *Summarizer) Step(asked []uint64) {
-	spare := catalog.NewSpare(s.term.Config().SpareBundles)
+	spare, source := catalog.NewSpare(s.term.Config().SpareBundles), s.cat.RollbackSource()
 	for _, k := range slices.Backward(s.cat.Checkpoints) {
 		id := k.Record.Id
-		needed := slices.Contains(asked, id) || s.needed(k)
+		needed := slices.Contains(asked, id) || k == source || s.needed(k)
 		switch {
 		case k.Summarized() && needed:
 			s.read(k)
@@ -48,7 +48,7 @@ func (s *Summarizer) needed(k *pb.Checkpoint) bool {
 	id, run := k.Record.Id, s.cat.Run
 	restorable := id >= min(s.cat.Stored.Floor, s.cat.Next.Floor) || id == run.GetRestored() || id == run.GetChosen() ||
 		slices.ContainsFunc(run.GetRounds(), func(r *pb.Round) bool { return r.Choice.Id == id })
-	return restorable || !catalog.Secure(k) || s.copies.Summaries.Held(k) || id == s.cat.Drain.Id || k == s.cat.RollbackSource()
+	return restorable || !catalog.Secure(k) || s.copies.Summaries.Held(k) || id == s.cat.Drain.Id
 }
 
 // read leaves a lost checkpoint to the next search.

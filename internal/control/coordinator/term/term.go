@@ -4,6 +4,8 @@ package term
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
@@ -100,7 +102,9 @@ func (tm *Term) Flush() (entries []*pb.Entry, jobs []storejob.Job, again bool) {
 
 // Log applies an entry and hands it to the driver to commit. All text enters the catalog here, so the catalog can always be encoded.
 func (tm *Term) Log(entry *pb.Entry) {
-	pb.MendText(entry)
+	if _, err := proto.Marshal(entry); err != nil { // to look at every string of a record takes ten times as long
+		pb.MendText(entry)
+	}
 	for _, see := range tm.watchers {
 		see(entry)
 	}
