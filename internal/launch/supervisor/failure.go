@@ -22,7 +22,8 @@ const nodeFailureFactor = 10
 // retreat is how far crash loops have driven the job back.
 type retreat struct {
 	times    int
-	from, to int64 // steps: the furthest that it had got, and the last that it went back to
+	from, to int64  // steps: the furthest that it had got, and the last that it went back to
+	target   uint64 // the checkpoint of that step
 }
 
 func (s *supervisor) seekBlame(e Exit) {
@@ -246,6 +247,7 @@ func (s *supervisor) fallBack(loop string) bool {
 	}
 	s.say("rollback", "%s; going back to %s, and pinning the newer ones", loop, facts.Describe(to))
 	s.retreat.times, s.retreat.to, s.crashes, s.failures, s.repeats = s.retreat.times+1, to.Step, 0, 0, 0
+	s.retreat.target = to.Id
 	s.out.Rollback = &pb.Command{Verb: pb.Command_ROLLBACK, Id: to.Id, PinNewer: true}
 	s.memos.cut()
 	s.enter(retreating)
@@ -272,6 +274,13 @@ func lastBlowUp(c *pb.CheckpointInfo) (id uint64) {
 
 func (s *supervisor) awaitRollback() {
 	switch {
+	case s.RolledBack != nil && s.RolledBack.Failure != "" && s.Status != nil &&
+		facts.WayBack(s.Status, func(c *pb.CheckpointInfo) bool { return c.Id == s.retreat.target }) == nil:
+		// The rollback has found the damage, and costs no try.
+		damaged := fmt.Sprintf("checkpoint %d (step %d) is not whole", s.retreat.target, s.retreat.to)
+		if s.retreat.times--; !s.fallBack(damaged) {
+			s.end(Result{Outcome: GaveUp, Reason: "the job keeps failing, and cannot go back: " + damaged + ", and nor is any earlier one"})
+		}
 	case s.RolledBack != nil && s.RolledBack.Failure != "":
 		s.end(Result{Outcome: GaveUp, Reason: "the job keeps failing, and so did the rollback: " + s.RolledBack.Failure})
 	case s.RolledBack != nil || s.stop.reason != "":
