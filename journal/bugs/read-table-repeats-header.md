@@ -1,11 +1,15 @@
 # A table that was read and then rewritten gets its header again
 
-Script: `test/e2e/outputs/read-table-repeats-header.sh`, which is open. It is what remains of [another bug](bare-file-repeats-header.md), and that account has the attempt that was not kept.
+Script: `test/e2e/outputs/read-table-repeats-header.sh`. It is what remains of [another bug](bare-file-repeats-header.md), and that account has the attempt that was not kept.
 
 **Cause.** A program that rewrites a file which has been read may have copied saved rows. So it is launched without the file, and then writes its header for a missing one.
 
-**Why it is open.** The new file begins with the output's first line. So does that of a right program which writes a title at each launch, or whose frames all begin alike. To refuse would stop those.
+**Fix.** The launch that had the saved rows and the one without them compute the same steps, so Kedge compares them. `NAME.kedge-bare` keeps what the first wrote. The second is refused if it begins as the output does, and the first wrote the bytes that follow, but not after that same beginning. The program has then shown that it writes something else for a missing file. Otherwise the file is emptied, and nothing is compared again.
 
-**A design that was weighed.** The seeded launch and the bare one compute the same steps. If the first bytes of the one turn up in the other after a prefix of the output, that prefix is the header, and could be dropped from then on. It fails for rows with a clock in them, and for a unit that leaves the old rows' tail in place, so the bug would only have become narrower. It was not built.
+It had been thought that this program looks like one that writes a title at each launch. That holds only for the launch without the file. The other has the title in one case, and not in the other.
 
-**The two programs.** One writes `step` only if its table is missing. The other writes `step` above the rows of every launch, and its unbroken chain of runs has that line each time. Launched without the file, both write the same bytes. The first needs the line dropped, and the second needs it kept.
+To drop the header from then on would have let the job go on. But a wrong guess at its length would lose rows, and a refusal loses none.
+
+**Test.** The script, which failed before the fix. `rewritten-table-has-one-header.sh` has a program that copies its rows, and is not refused.
+
+**Cost.** Such a program must be changed, and the refusal says how. The launch's file is copied once. If the first 64 bytes after the header differ between launches, as with a clock, the header is still not noticed, and only the log's warning tells of it.

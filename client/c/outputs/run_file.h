@@ -267,6 +267,7 @@ void kdg_drop_sign(struct feed *f);
 bool kdg_was_begun_anew(const struct feed *f, const struct stat *info);
 bool kdg_has_only_new_rows(const struct run_file *b, const struct stat *info);
 int kdg_make_bare(const struct run_file *b, char *text); /* gives KEDGE_OK if that would change nothing */
+int kdg_check_no_header(const struct run_file *b, char *text);
 
 /* trial.c. The last is for `kedge run`. */
 int64_t kdg_bytes_written(void);

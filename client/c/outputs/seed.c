@@ -11,7 +11,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
-enum { SEED_NOTE_BYTES = 24, UNREAD_AGE_S = 3600, SHORT_SEED_BYTES = 4096 };
+enum { SEED_NOTE_BYTES = 24, UNREAD_AGE_S = 3600, SHORT_SEED_BYTES = 4096, PROBE_BYTES = 64 };
 
 bool kdg_has_own_entry(const char *path) {
   struct stat info;
@@ -207,13 +207,41 @@ bool kdg_has_only_new_rows(const struct run_file *b, const struct stat *info) {
   return (was_cut(f, f->first_sign) || (!b->masked && has_new_first_line(b))) && kdg_is_unread(b, info);
 }
 
-/* Its first rows cannot be told from saved ones that it has copied, so this launch saves nothing. */
+/* Its first rows cannot be told from saved ones that it has copied, so this launch saves nothing. The new file keeps what it wrote, for kdg_check_no_header. */
 int kdg_make_bare(const struct run_file *b, char *text) {
   char bare[RUN_FILE_PATH_BYTES];
   int fd = kdg_create_like(kdg_name_beside(b, "bare", bare), -1);
   if (fd < 0) return KEDGE_OK;
+  if (b->feed.fd >= 0 && !kdg_copy_bytes(b->feed.fd, 0, lseek(b->feed.fd, 0, SEEK_END), fd, 0) && ftruncate(fd, 0)) unlink(bare);
   close(fd), kdg_sync_directory(bare);
   kdg_say(text, KEDGE_EUNSAFE, "the program may have rewritten the saved rows of --output \"%s\" after its restore; run the job again. While %s exists, "
           "each launch begins without that file, and all that the program then writes is added, even a header", b->name, bare);
   return kdg_ask_for_relaunch(text), KEDGE_EUNSAFE;
+}
+
+static bool holds_text(int fd, const char *wanted, size_t bytes) {
+  char block[16 * SHORT_SEED_BYTES];
+  for (ssize_t got, at = 0; (got = pread(fd, block, sizeof block, at)) >= (ssize_t)bytes; at += got - (ssize_t)bytes + 1)
+    if (memmem(block, (size_t)got, wanted, bytes)) return true;
+  return false;
+}
+
+/* The launch that made NAME.kedge-bare computed the same steps, and had the saved rows. This one has a header for a missing file
+ * if it begins as the output does, and that launch wrote what follows, but not after the same beginning. */
+int kdg_check_no_header(const struct run_file *b, char *text) {
+  char bare[RUN_FILE_PATH_BYTES], now[SHORT_SEED_BYTES], saved[SHORT_SEED_BYTES];
+  const struct feed *f = &b->feed;
+  if (b->seed != NO_SEED || !f->base || f->taken != f->skipped) return KEDGE_OK;
+  ssize_t bytes = pread(f->fd, now, sizeof now, f->skipped), common = 0;
+  int seeded = bytes > 0 ? kedge_open_note(kdg_name_beside(b, "bare", bare), O_RDWR) : -1, own = seeded < 0 ? -1 : open(b->file, O_RDONLY | O_CLOEXEC);
+  if (seeded < 0) return KEDGE_OK;
+  for (ssize_t most = pread(own, saved, kdg_min((uint64_t)bytes, (uint64_t)f->base), 0); common < most && now[common] == saved[common];) common++;
+  size_t rest = kdg_min((uint64_t)(bytes - common), PROBE_BYTES);
+  int code = KEDGE_OK;
+  if (common && rest && holds_text(seeded, now + common, rest) && !holds_text(seeded, now, (size_t)common + rest))
+    code = kdg_say(text, KEDGE_EUNSAFE, "the program rewrites --output \"%s\" after its restore, and writes a header if that file is missing, which would come again at each launch; "
+                   "have it append to the file, or write the header only on its first run, and delete %s", b->name, bare);
+  else if (lseek(seeded, 0, SEEK_END) > 0 && ftruncate(seeded, 0)) code = kdg_output_error(text, "note the trial of", b->name);
+  kdg_close(&seeded), kdg_close(&own);
+  return code;
 }
