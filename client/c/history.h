@@ -21,6 +21,8 @@ int kedge_label(kedge_t *k, const char *label);
 /* For a caller that cannot show that its next checkpoint is as good as the last. Whichever of the following calls
  * is first to be saved also pins the checkpoint before it, with the reason as the pin's note. Any one rank may ask. */
 void kedge_hold(kedge_t *k, const char *reason);
+/* For a command that goes on from a checkpoint which an earlier command has restored or saved. The leader judges whether the job still does. */
+void kedge_go_on_from(kedge_t *k, int64_t id);
 /* kedge_skip in place of a checkpoint call with this step and these flags, so that a missed pin is remembered. */
 int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why);
 /* For a binding whose programs may move their arrays after any save, straight after kedge_open. Only KEDGE_SNAPSHOT=cow then gives cow. */

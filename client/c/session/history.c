@@ -25,6 +25,10 @@ void kedge_hold(kedge_t *k, const char *reason) {
   if (k) kdg_hold(k, reason ? reason : "", k->session->calls + 1);
 }
 
+void kedge_go_on_from(kedge_t *k, int64_t id) {
+  if (k && !k->replaces) k->replaces = (uint64_t)id;
+}
+
 /* Returns NULL if it fails. */
 static void *read_part(int fd, size_t offset, size_t bytes) {
   void *part = malloc(bytes + 1);

@@ -69,6 +69,11 @@ func SaveDir(ctx context.Context, p Process, dir string, o SaveOptions) (Summary
 		if errors.Is(err, client.ErrNone) && o.After != nil && *o.After != 0 {
 			unfit = errcode.New(errcode.Invalid, "--after names checkpoint %d, but the job has none; check --store, or start with `kedge files restore`", *o.After)
 		}
+		// The checkpoint before may be lost by now, or a newer one may be back which the restore had to pass over.
+		unseen := errors.Is(err, client.ErrUnreachable) || err == nil && last.ID > d.began.ID
+		if d.unvouched = unseen && d.began.isFollowed(k.Store(), o.After); d.unvouched {
+			last, err = client.Info{ID: d.began.ID, Step: d.began.Step}, nil
+		}
 		if errors.Is(err, client.ErrNone) || o.Step != nil && errors.Is(err, client.ErrUnreachable) {
 			err = nil
 		}
@@ -93,6 +98,7 @@ type restartDir struct {
 	tree      tree
 	described []byte // that tree
 	began     note
+	unvouched bool // only the leader can tell whether the job still goes on from that
 }
 
 func savable(dir string, rank int, allowEmpty bool) (d restartDir, err error) {
@@ -120,6 +126,10 @@ func (d restartDir) save(ctx context.Context, k *client.Client, last client.Info
 	continues := last.ID != 0 && against == ""
 	if doubt := d.began.doubt(o); continues && doubt != "" {
 		k.Hold(doubt)
+	}
+	if continues && d.unvouched {
+		k.GoOnFrom(last.ID)
+		continues, against = false, "run `kedge files restore` before the program"
 	}
 	if err = take(k, d.files, step, flagsFor(o.Pin, continues)); errors.Is(err, client.ErrUnrecorded) {
 		err, o.Durable = nil, true // a script would take any status but 0 for a failure

@@ -11,8 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
@@ -92,7 +94,9 @@ func (in *share) commit(ctx context.Context) (Summary, error) {
 	if run := status.Run; run.GetConnected() > 0 && !run.Ended && run.Id != p.run || launchedWithout(ctx, leader.Store(), status) {
 		return Summary{}, errcode.New(errcode.Unsafe, "the job is running, and an import would replace that run; stop it first, with `kedge halt`")
 	}
-	if n := len(status.Checkpoints); n > 0 && !o.Force {
+	if n := len(status.Checkpoints); n > 0 && p.mark != "" && strings.Contains(status.Checkpoints[n-1].RunId, p.mark) {
+		o.Force = true // an earlier launch got as far as its commit
+	} else if n > 0 && !o.Force {
 		return Summary{}, errcode.New(errcode.Unsafe, "the store already has checkpoints, up to step %d, and the job would resume from the import instead; use another store, or --force", status.Checkpoints[n-1].Step)
 	}
 	sockets := []string{""}
@@ -100,6 +104,16 @@ func (in *share) commit(ctx context.Context) (Summary, error) {
 		sockets = socketsHere(status)
 	}
 	return interruptible(ctx, func() (Summary, error) { return commit(p, in.Summary, shards, sockets, flagsFor(o.Pin, o.Force)) })
+}
+
+// marked names an import's runs after its `kedge run` and its arguments. If that launches it again, it may replace its own checkpoint.
+func (p Process) marked(o ImportOptions) Process {
+	if launcher := rankenv.Launcher(); launcher != "" && !strings.HasPrefix(p.run, rankenv.UnplacedPrefix) {
+		arguments, _ := json.Marshal(o) // it has only numbers and texts
+		p.mark = fmt.Sprintf("+import%016x", xxh3.HashString(launcher+string(arguments)))
+		p.run += p.mark
+	}
+	return p
 }
 
 // launchedWithout reports whether a `kedge run` has the job, and did not start this command. Its script may have no rank connected between two saves.

@@ -74,6 +74,12 @@ func (n note) against(location string, last client.Info, step int64, after *uint
 	return ""
 }
 
+// isFollowed reports whether the note is that of the script's own last command.
+func (n note) isFollowed(location string, after *uint64) bool {
+	isLast := after != nil && *after == n.ID || after == nil && n.Launch == thisLaunch()
+	return isLast && n.ID != 0 && n.Store != "" && n.isOf(location)
+}
+
 // doubt says why a save that nothing speaks against may still not continue the job's work, which must then be pinned. It is "" if the save does.
 func (n note) doubt(o SaveOptions) string {
 	switch {

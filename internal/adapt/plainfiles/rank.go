@@ -26,6 +26,7 @@ import (
 type Process struct {
 	Index, Count int
 	launch, run  string // run is this command's, and starts with launch
+	mark         string // in the run of an import, which is the same in each launch
 }
 
 // ThisProcess must be called once, before anything that can fail on one rank alone.
@@ -38,7 +39,7 @@ func ThisProcess() (Process, error) {
 		return Process{Count: 1, run: rankenv.CommandPrefix + rand.Text()}, err
 	}
 	if run := os.Getenv("KEDGE_RUN"); strings.HasPrefix(run, rankenv.UnplacedPrefix) {
-		return Process{index, count, run, run}, nil // by this name, agents refuse it
+		return Process{Index: index, Count: count, launch: run, run: run}, nil // by this name, agents refuse it
 	}
 	launch := rankenv.Launch()
 	if launch == "" {
@@ -57,7 +58,7 @@ func ThisProcess() (Process, error) {
 		return Process{}, errcode.New(errcode.NoAgent, "%w; start this node's agent, or set KEDGE_SOCKET to its socket", err)
 	}
 	_, err = f.WriteString(run)
-	return Process{index, count, name, run}, errors.Join(err, f.Close())
+	return Process{Index: index, Count: count, launch: name, run: run}, errors.Join(err, f.Close())
 }
 
 // overtaken reports whether the other ranks have found no checkpoint, and have begun

@@ -141,6 +141,7 @@ func ImportAll(ctx context.Context, p Process, o ImportOptions) (Summary, error)
 			}
 		}
 	}
+	p = p.marked(o)
 	// Every file is looked at before a first rank fences anything.
 	var all []*share
 	for _, e := range entries {

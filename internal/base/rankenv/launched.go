@@ -17,6 +17,14 @@ func Launched() string {
 	return ""
 }
 
+// Launcher returns the name of the `kedge run` that this process is part of, or "".
+func Launcher() string {
+	if id := launchID.FindStringSubmatch(Launched()); id != nil {
+		return id[1]
+	}
+	return ""
+}
+
 // UnplacedPrefix starts the KEDGE_RUN of a script that must start its ranks with `kedge launch`, which unsets it. Agents refuse such a run.
 const UnplacedPrefix = "unplaced-"
 

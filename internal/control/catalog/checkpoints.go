@@ -12,7 +12,9 @@ import (
 
 // commit gives a record the next ID. Nobody is told until it is saved.
 func (c editor) commit(op *pb.Entry_Commit, command uint64) {
-	c.LastId++
+	if c.LastId++; c.Run != nil {
+		c.Run.HandedOn = 0
+	}
 	k := &pb.Checkpoint{Record: op.Record, Version: c.Version, Health: &pb.Checkpoint_Health{}}
 	k.Record.Id, k.Record.EpochNonce, k.Record.LogEntry = c.LastId, c.Stored.Nonce, c.Stored.Number
 	k.Record.Epoch, k.Record.Ancestry = c.Stored.Epoch, ancestry(c.Stored)

@@ -3,9 +3,11 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -33,7 +35,10 @@ func (c editor) begin(op *pb.Entry_Begin) {
 	}
 	c.Serial++
 	c.Keepers = nil // a run needs every node
-	c.Run = proto.CloneOf(op.Run)
+	handedOn := c.Run.GetHandedOn()
+	if c.Run = proto.CloneOf(op.Run); isCommand(c.Run) && handedOn > c.Next.ResetAt {
+		c.Run.HandedOn = handedOn
+	}
 	c.Run.Number, c.Run.Version = c.Serial, c.Version
 	c.Next.Run, c.NextChanged = c.Serial, true
 	c.Run.Origin = cmp.Or(op.Resumes.GetOrigin(), c.Serial)
@@ -48,6 +53,9 @@ func (c editor) begin(op *pb.Entry_Begin) {
 		c.attribute(k.Record)
 	}
 }
+
+// isCommand reports whether a run is one command of a script, whose restore and save are two runs.
+func isCommand(run *pb.Run) bool { return strings.HasPrefix(run.Id, rankenv.CommandPrefix) }
 
 // CallsBefore returns the number of checkpoint calls that came before a round.
 func CallsBefore(round uint64) uint64 { return round >> 20 }
@@ -137,6 +145,9 @@ func (c editor) choose(choice *pb.Choice) {
 	switch {
 	case choice.Restored:
 		run.Restored, run.Verdict, run.Branches, run.Chosen = choice.Id, choice, true, choice.Id
+		if isCommand(run) {
+			run.HandedOn = choice.Id
+		}
 	case choice.Error == "":
 		run.Chosen = choice.Id
 	case !run.Branches:

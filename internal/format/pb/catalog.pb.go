@@ -921,6 +921,7 @@ type Run struct {
 	Verdict       *Choice                `protobuf:"bytes,16,opt,name=verdict,proto3" json:"verdict,omitempty"`                          // that gave it restored
 	SkippedSeq    uint64                 `protobuf:"varint,17,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"` // the last that was settled with no commit
 	Continues     bool                   `protobuf:"varint,18,opt,name=continues,proto3" json:"continues,omitempty"`                     // it has saved, or has found that the job had not
+	HandedOn      uint64                 `protobuf:"varint,19,opt,name=handed_on,json=handedOn,proto3" json:"handed_on,omitempty"`       // what this command, or an earlier one, has restored, while nothing has been committed since
 	Standing      Run_Standing           `protobuf:"varint,60,opt,name=standing,proto3,enum=kedge.Run_Standing" json:"standing,omitempty"`
 	Idle          []string               `protobuf:"bytes,61,rep,name=idle,proto3" json:"idle,omitempty"` // nodes that had none of its ranks when it was last found whole
 	unknownFields protoimpl.UnknownFields
@@ -1081,6 +1082,13 @@ func (x *Run) GetContinues() bool {
 		return x.Continues
 	}
 	return false
+}
+
+func (x *Run) GetHandedOn() uint64 {
+	if x != nil {
+		return x.HandedOn
+	}
+	return 0
 }
 
 func (x *Run) GetStanding() Run_Standing {
@@ -2575,7 +2583,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bBY_NODES\x10\x00\x12\r\n" +
 	"\tBY_EITHER\x10\x01\x12\f\n" +
 	"\bBY_STORE\x10\x02J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\n" +
-	"\x10\x0eJ\x04\b2\x103J\x04\b3\x104J\x04\b<\x10=J\x04\b=\x10>\"\xf7\x04\n" +
+	"\x10\x0eJ\x04\b2\x103J\x04\b3\x104J\x04\b<\x10=J\x04\b=\x10>\"\x94\x05\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -2597,7 +2605,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\averdict\x18\x10 \x01(\v2\r.kedge.ChoiceR\averdict\x12\x1f\n" +
 	"\vskipped_seq\x18\x11 \x01(\x04R\n" +
 	"skippedSeq\x12\x1c\n" +
-	"\tcontinues\x18\x12 \x01(\bR\tcontinues\x12/\n" +
+	"\tcontinues\x18\x12 \x01(\bR\tcontinues\x12\x1b\n" +
+	"\thanded_on\x18\x13 \x01(\x04R\bhandedOn\x12/\n" +
 	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingR\bstanding\x12\x12\n" +
 	"\x04idle\x18= \x03(\tR\x04idle\".\n" +
 	"\bStanding\x12\v\n" +

@@ -45,6 +45,7 @@ type CheckpointInfo struct {
 	BundlesUnsynced    uint32                 `protobuf:"varint,150,opt,name=bundles_unsynced,json=bundlesUnsynced,proto3" json:"bundles_unsynced,omitempty"`         // with a live copy that has yet to reach its node's disk
 	PinNote            string                 `protobuf:"bytes,15,opt,name=pin_note,json=pinNote,proto3" json:"pin_note,omitempty"`
 	Label              string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`
+	RunId              string                 `protobuf:"bytes,24,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"` // of the run that took it
 	Versions           *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`
 	KeptFor            []string               `protobuf:"bytes,21,rep,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"` // each reason, such as "last 2 saved", "6h:4" or "pinned"
 	Owed               bool                   `protobuf:"varint,23,opt,name=owed,proto3" json:"owed,omitempty"`                     // the last drain waits for it, although there are newer ones
@@ -223,6 +224,13 @@ func (x *CheckpointInfo) GetLabel() string {
 	return ""
 }
 
+func (x *CheckpointInfo) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
 func (x *CheckpointInfo) GetVersions() *Versions {
 	if x != nil {
 		return x.Versions
@@ -255,7 +263,7 @@ var File_listing_proto protoreflect.FileDescriptor
 
 const file_listing_proto_rawDesc = "" +
 	"\n" +
-	"\rlisting.proto\x12\x05kedge\x1a\frecord.proto\"\xc2\x05\n" +
+	"\rlisting.proto\x12\x05kedge\x1a\frecord.proto\"\xd9\x05\n" +
 	"\x0eCheckpointInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -278,7 +286,8 @@ const file_listing_proto_rawDesc = "" +
 	"\x05whole\x18\xd3\x01 \x01(\bR\x05whole\x12*\n" +
 	"\x10bundles_unsynced\x18\x96\x01 \x01(\rR\x0fbundlesUnsynced\x12\x19\n" +
 	"\bpin_note\x18\x0f \x01(\tR\apinNote\x12\x14\n" +
-	"\x05label\x18\x14 \x01(\tR\x05label\x12+\n" +
+	"\x05label\x18\x14 \x01(\tR\x05label\x12\x15\n" +
+	"\x06run_id\x18\x18 \x01(\tR\x05runId\x12+\n" +
 	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\x12\x19\n" +
 	"\bkept_for\x18\x15 \x03(\tR\akeptFor\x12\x12\n" +
 	"\x04owed\x18\x17 \x01(\bR\x04owed\x12(\n" +

@@ -3,7 +3,6 @@
 # The two nodes come back with their disks while the model computes round 2 again.
 # Wrong: the next `kedge files save` picks the returned checkpoint, finds that the directory does not go on from it, and is refused. `kedge run` gives up with 70.
 # Right (many-nodes-lost.md, "Once a restore has succeeded, the job goes on from it"): the job finishes. With CONTROL=1 the nodes stay away.
-# Takes about 65 s.
 . "$(dirname "$0")/../../lib/lib.sh" local
 cluster up --nodes 5 --racks 5 --restore-wait 2s --store-rate 500kB/s
 cat >model <<'M'
@@ -42,4 +41,7 @@ within 300 is_settled
 wait $job; status=$?
 cat log
 [ "$status $(cat restart/day)" = "0 90" ] || wrong "the status is $status, at day $(cat restart/day): $(tail -n 1 log)"
+"$K" local exec --dir k -- "$K" list --json >listed
+python3 -c 'import json; all = json.load(open("listed")); assert len([c for c in all if c["step"] == 2 and not c.get("passed_over")]) < 2' ||
+  wrong "the job descends from both checkpoints of round 2: $(cat listed)"
 right "the job finished"

@@ -233,8 +233,9 @@ func (at *Attempts) commit(run *pb.Run, a *Attempt, t *timeline, ready func(*fle
 	if a.skip = at.chart(run, record, a.pieces); a.skip != nil {
 		return false
 	}
-	if run.Branches {
-		record.Parent = run.Restored
+	restored, branches := branchesFrom(run, a)
+	if branches {
+		record.Parent = restored
 	} else if n := len(at.cat.Checkpoints); n > 0 {
 		record.Parent = at.cat.Checkpoints[n-1].Record.Id
 	}
@@ -249,7 +250,7 @@ func (at *Attempts) commit(run *pb.Run, a *Attempt, t *timeline, ready func(*fle
 			at.cat.HoldBefore(record, p.HoldSeq, p.Hold)
 		}
 	}
-	at.term.Log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, Branches: run.Branches}}})
+	at.term.Log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, Branches: branches}}})
 	at.confirmer.NeedConfirmation()
 	return true
 }

@@ -2,9 +2,20 @@ package attempts
 
 import (
 	"fmt"
+	"slices"
 
 	"halyard.example/kedge/internal/format/pb"
 )
+
+// branchesFrom returns the checkpoint that a descends from, if that is a restored one, and so may not be the newest.
+// A command has restored nothing itself, so its ranks must all name what the one before it did.
+func branchesFrom(run *pb.Run, a *Attempt) (id uint64, branches bool) {
+	namesAnother := func(p Piece) bool { return p.Bundle != nil && p.Replaces != run.HandedOn }
+	if !run.Branches && run.HandedOn != 0 && !slices.ContainsFunc(a.pieces, namesAnother) {
+		return run.HandedOn, true
+	}
+	return run.Restored, run.Branches
+}
 
 // discontinued returns a skip if a would push out saved work that it does not continue, unless every rank has allowed that.
 func (at *Attempts) discontinued(run *pb.Run, a *Attempt) *pb.Skip {
@@ -22,12 +33,12 @@ func (at *Attempts) discontinued(run *pb.Run, a *Attempt) *pb.Skip {
 		}
 	}
 	var why string
-	switch {
+	switch _, branches := branchesFrom(run, a); {
 	case run.Branches && a.step < run.Verdict.Step:
 		why = fmt.Sprintf("this run restored step %d, but its checkpoint is of step %d. Go on from the step that the restore gives", run.Verdict.Step, a.step)
 	case !run.Branches && own != nil && a.step < own.Step:
 		why = fmt.Sprintf("this run has gone back from step %d to step %d. Give each checkpoint a step that is no lower than the last", own.Step, a.step)
-	case run.Continues || run.Verdict != nil || own != nil:
+	case run.Continues || run.Verdict != nil || own != nil || branches:
 		return nil
 	default:
 		why = "this run has not restored it. Restore it on every rank before the first checkpoint, or use another store"

@@ -100,7 +100,7 @@ func (rp *Reporter) Info(k *pb.Checkpoint) *pb.CheckpointInfo {
 	info := &pb.CheckpointInfo{
 		Id: r.Id, Step: r.Step, State: leave.State(rp.copies.SeemsLost(k)), Pinned: rp.cat.Pinned(r.Id), PassedOver: k.PassedOver, Parent: r.Parent,
 		Label: r.Label, PinNote: catalog.PinNote(rp.cat.Next, r.Id), Job: r.Job, Size: r.Size, Bytes: h.Bytes(), StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
-		Bundles: uint32(r.BundleCount()), BundlesUnreachable: uint32(h.Unreachable()), ClockMs: r.ClockMs, Versions: r.Versions,
+		Bundles: uint32(r.BundleCount()), BundlesUnreachable: uint32(h.Unreachable()), ClockMs: r.ClockMs, Versions: r.Versions, RunId: r.RunId,
 	}
 	info.Candidate, info.Whole = catalog.Candidate(k, rp.floor()) && info.State != pb.StateLost, rp.copies.Whole(k)
 	if rp.copies.IsLocal(r.Id) {
