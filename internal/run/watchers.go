@@ -79,10 +79,13 @@ func (s *site) launchWatched(p supervisor.Plan, env []string) *process.Job {
 		// At SIGTERM, srun would kill the watchers before they have given hidden outputs their names back.
 		w := &watchers{Job: process.New(process.Options{Gentle: true, Trusted: lostNodes && s.inSlurm(), Orphaned: s.slurm.Adopter()})}
 		defer w.stop()
-		leave, err := enterLaunchDirectory(s.Watch.Files())
-		if err != nil {
-			done(supervisor.Exit{Failure: watchFailure + err.Error(), Code: -1, Final: true})
-			return
+		leave := func() error { return nil }
+		if lostNodes {
+			var err error
+			if leave, err = enterLaunchDirectory(p.Run); err != nil {
+				done(supervisor.Exit{Failure: watchFailure + err.Error(), Code: -1, Final: true})
+				return
+			}
 		}
 		e := s.runWatched(ctx, w, p, env, lostNodes)
 		s.roster.noteEnd(e)
