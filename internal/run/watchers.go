@@ -79,22 +79,11 @@ func (s *site) launchWatched(p supervisor.Plan, env []string) *process.Job {
 		// At SIGTERM, srun would kill the watchers before they have given hidden outputs their names back.
 		w := &watchers{Job: process.New(process.Options{Gentle: true, Trusted: lostNodes && s.inSlurm(), Orphaned: s.slurm.Adopter()})}
 		defer w.stop()
-		leave := func() error { return nil }
-		if lostNodes {
-			var err error
-			if leave, err = enterLaunchDirectory(p.Run); err != nil {
-				done(supervisor.Exit{Failure: watchFailure + err.Error(), Code: -1, Final: true})
-				return
-			}
-		}
 		e := s.runWatched(ctx, w, p, env, lostNodes)
 		s.roster.noteEnd(e)
 		// A relaunch need not wait for watchers that only read. With a node lost, they take seconds to end.
 		if e.Failure == "" || !w.reading {
 			w.stop()
-		}
-		if err := leave(); err != nil {
-			e = supervisor.Exit{Failure: watchFailure + err.Error(), Code: -1}
 		}
 		done(e)
 	})

@@ -8,4 +8,4 @@ Script: `test/privileged/watch/thawed-rank-adds-its-own-row.sh`. A model wrote i
 
 **Why it is open.** A right program that writes two different rows for one step leaves the same file, and no node hears who appends on another. So no check can tell them apart, and only a fence could help.
 
-The fence that was weighed is a working directory for each launch. The first launch needs it too, since that is the one that freezes. So every job, with no fault at all, would find its earlier outputs and its inputs as links, which plain `gzip` refuses and plain `tar` packs empty. Today that happens only after a lost node. An absolute name would still pass the fence. It was not built.
+**Attempt.** [A directory for each launch](../a-directory-for-each-launch.md) was built in two forms. Each made this script pass, and each broke right jobs, so both were taken out.
