@@ -22,6 +22,7 @@ import (
 // endings has the months that ended at the restored set, by output, until the program has shown whether it misses them.
 type endings struct {
 	months map[string]*spare
+	before tree  // with any such month
 	missed error // ends the launch, once the other months have had their turn
 }
 
@@ -59,6 +60,9 @@ func (e *endings) choose(w *watcher, saved marks, key string) error {
 		case exists(w.spares.sign(output, "missed", month)), at < 0 && month.describes(output):
 			saved[output] = month
 		case at >= 0:
+			if len(e.months) == 0 && w.Rank == 0 { // thousands of nodes would swamp a shared directory
+				e.before = listTree()
+			}
 			e.months[output] = &spare{path: paths[at], holds: month, until: key, lengths: map[string]int64{}}
 			w.spares.of[output] = append(w.spares.of[output], e.months[output])
 		case exists(output) && !exists(gone):
@@ -98,6 +102,10 @@ func (e *endings) left(w *watcher, output string, hasRecords bool) error {
 		e.missed = errcode.New(errcode.Unsafe, "the program has moved %s away with no row as it resumed, and may have meant the month that ended at its last set. "+
 			"If so, make the directory %s, and that month is put back. If this month really had no rows, make the directory %s. Then run the job again", output, sign, gone)
 		return nil
+	}
+	if added, earlier := e.before.packedBeside(w.matcher, month.path); added != "" {
+		e.missed = errcode.New(errcode.Unsafe, "the program has packed %s again as it resumed, as the new file %s, and would keep the month twice, since %s has it already. "+
+			"Delete those two, and any later month, and run the job again, which puts the month back. To need no help, name each packed month by its date", output, added, earlier)
 	}
 	e.missed = cmp.Or(e.missed, fmt.Errorf("the program has moved %s away again, as it did just after its last set, so the next launch puts that month back", output))
 	return cmp.Or(makeSparesDir(sign), vfs.Sync(filepath.Dir(sign)))
