@@ -14,4 +14,4 @@ The [earlier rule](second-set-up-refused.md) took any change of place for nestin
 
 **Cost.** The library exports one more function. A program is refused if it leaves a loop by a call in its body, with no `kedge_cancel`, and then runs the same loop to its end under the same key.
 
-**Left.** Fortran has no macro that every compiler expands, so two loops that share their key and their `ierr` are still not told apart. Their calls and arguments are exactly those of a subroutine with a set-up that is called twice, which is right. The same goes for a C wrapper that both loops call with one result variable.
+**Left.** [Fortran loops that share their `ierr` too](nested-loops-share-ierr.md), and C loops that share a wrapper and a result variable.

@@ -12,4 +12,4 @@ To drop the header from then on would have let the job go on. But a wrong guess 
 
 **Test.** The script, which failed before the fix. `rewritten-table-has-one-header.sh` has a program that copies its rows, and is not refused.
 
-**Cost.** Such a program must be changed, and the refusal says how. The launch's file is copied once. If the first 64 bytes after the header differ between launches, as with a clock, the header is still not noticed, and only the log's warning tells of it.
+**Cost.** Such a program must be changed, and the refusal says how. The launch's file is copied once. If the first 64 bytes after the header differ between launches, as with a clock, the header is [still not noticed](timed-table-repeats-header.md).
