@@ -62,38 +62,13 @@ func (c Config) announceStart(ctx context.Context) startingWord {
 
 // makeWay keeps a write that is under way from replacing the next. If a slow one does, it soon lapses, which raises an alert too.
 func (w startingWord) makeWay() {
+	if w.end == nil {
+		return
+	}
 	w.end()
 	select {
 	case <-w.said:
 	case <-time.After(waits.PeekTimeout):
-	}
-}
-
-// reportEnd says what the notice does not, of an end that nobody has asked for.
-func (r *runner) reportEnd(ctx context.Context, result Result, err error) {
-	r.starting.makeWay()
-	ctx = context.WithoutCancel(ctx)
-	signals := r.signalsSoFar()
-	requeued := r.Requeue && result.Requeue
-	asked := result.Halted || len(signals) > 0 && isRequest(signals[0]) && !r.stray
-	movedOn := result.Keepers == "" && (result.Ousted || result.Elsewhere || result.Heir != "")
-	goesOn := requeued || r.TakeOver && !r.launched && result.Keepers == "" || r.chain.isFollowed() // in the next allocation, or in the one that has the job
-	stranded := r.Requeue && result.Outcome == Stopped && !result.Requeue && !asked && !movedOn && !r.chain.isFollowed()
-	end := ending{Result: result, err: err, launched: r.launched, asked: asked, queued: requeued || r.chain.isFollowed(), goesOn: goesOn || movedOn, stranded: stranded}
-	if e := end.event(); e.Kind != "" {
-		r.hook.Send(e)
-	}
-	switch {
-	case r.posted || r.launched:
-		if stranded && err == nil && !result.Starved {
-			r.postAside(ctx, jobstate.GaveUp, "the Slurm job was not requeued: "+result.Reason)
-		}
-	case err != nil && !asked:
-		r.postAside(ctx, jobstate.GaveUp, couldNotStart+err.Error())
-	case result.Outcome != Finished && !asked && !movedOn && !goesOn:
-		r.postAside(ctx, jobstate.GaveUp, couldNotStart+result.Reason)
-	default:
-		r.withJobsStore(ctx, jobstate.WithdrawAside)
 	}
 }
 

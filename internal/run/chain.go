@@ -25,10 +25,9 @@ type chain struct {
 	own    turns.Newcomer
 
 	heir     bool          // it is to take the job over, and has yet to
+	onTrial  bool          // it has, but takes the turn only once the job cannot go back
 	hasTurn  bool          // it has had it, even if that has passed on since
 	stocked  bool          // --successors have been submitted
-	gotOn    bool          // it has saved a later step
-	followed bool          // some are known to wait, at the end
 	deferral time.Duration // for which it is to stay in the queue
 	behind   turns.Member  // whose turn it was then
 	keepers  string        // the small job that it has submitted
@@ -38,6 +37,8 @@ type chain struct {
 
 	mu        sync.Mutex
 	told      chan struct{} // closed once all errands so far are done
+	known []string // the jobs that were queued by the last state that it read
+	unrecorded []string // and those of which the store could not be told
 	cancelled []string
 }
 
@@ -45,9 +46,6 @@ const wasCancelled = " was cancelled, or stopped by a signal"
 
 // maxSuccessors keeps a slip of the finger from flooding the queue.
 const maxSuccessors = 100
-
-// mostBarren allocations in a row with no later step end a chain. One may have had a start that hung.
-const mostBarren = 2
 
 // checkChange refuses ways to change allocation that do not go together.
 func (c *Config) checkChange() error {
@@ -71,9 +69,6 @@ func (c *Config) checkChange() error {
 // follows reports whether the chain's holder waits for this allocation.
 func (c *chain) follows() bool { return c != nil && c.heir }
 
-// isFollowed reports whether a queued job will go on with this one's work.
-func (c *chain) isFollowed() bool { return c != nil && c.followed }
-
 // later does an errand after those before it.
 func (c *chain) later(errand func()) {
 	c.mu.Lock()
@@ -89,8 +84,12 @@ func (c *chain) later(errand func()) {
 	}()
 }
 
-// wait returns once Slurm and the store have been told all.
-func (c *chain) wait() {
+// quiet submits no more, and returns once Slurm and the store have been told all.
+func (c *chain) quiet() {
+	if c == nil {
+		return
+	}
+	c.enough()
 	done := make(chan struct{})
 	c.later(func() { close(done) })
 	<-done
@@ -113,10 +112,27 @@ func (c *chain) noteAnyway(ctx context.Context, change func(*turns.State)) turns
 	return s
 }
 
-// enter takes the turn, once the job has been handed over.
-func (c *chain) enter(ctx context.Context) {
+// amend also remembers who waits, for an end that the store does not take.
+func (c *chain) amend(ctx context.Context, limit time.Duration, change func(*turns.State) error) (turns.State, error) {
+	return amendTurns(ctx, c.runner, limit, func(s *turns.State) error {
+		c.mu.Lock()
+		c.known = slices.Clone(s.Queued)
+		c.mu.Unlock()
+		return change(s)
+	})
+}
+
+// enter is for when the job has been handed over.
+func (c *chain) enter() {
 	if c.follows() {
-		c.heir, c.hasTurn = false, true
+		c.heir, c.onTrial = false, true
+	}
+}
+
+// takeTurn ends an heir's trial. Until then the last allocation has the turn, so an heir that fails leaves the chain as it was.
+func (c *chain) takeTurn(ctx context.Context) {
+	if c.onTrial {
+		c.onTrial, c.hasTurn = false, true
 		c.later(func() {
 			c.noteAnyway(ctx, func(s *turns.State) {
 				if s.Heir == c.own.Allocation && s.Phase != turns.Over {
@@ -128,20 +144,25 @@ func (c *chain) enter(ctx context.Context) {
 	}
 }
 
-// heed carries out the chain's part of a decision. A job that cannot get on submits no successor until the supervisor calls for one.
-func (c *chain) heed(ctx context.Context, d supervisor.Decision, h supervisor.History) {
+// heed carries out the chain's part of a decision, before which the job was offered to heir, if to any.
+// A job that cannot get on submits no successor until the supervisor calls for one.
+func (c *chain) heed(ctx context.Context, d supervisor.Decision, h supervisor.History, heir string) {
 	if c == nil {
 		return
 	}
-	if d.Dismiss {
-		c.later(func() { c.takeBack(ctx) })
+	resumed := h.Run.GetRestoredId()+h.Run.GetLastId() > 0
+	if released := facts.HeldBy(h.Last, c.runner.own) && h.Last.Handover == nil; resumed || released || d.Summon {
+		c.takeTurn(ctx)
 	}
-	c.gotOn = c.gotOn || h.Launches > 0 && facts.Advanced(h.Before, h.Last)
+	if d.Dismiss {
+		c.later(func() { c.takeBack(ctx, heir) })
+	}
+	gotOn := c.runner.progress.Saved()
 	if d.Summon {
-		end, gotOn := c.runner.site.limit.End(), c.gotOn
+		end := c.runner.site.limit.End()
 		c.stocked = true
 		c.later(func() {
-			isLast := func(s *turns.State) bool { return !gotOn && s.Barren+1 >= mostBarren }
+			isLast := func(s *turns.State) bool { return !gotOn && s.Barren+1 >= ending.MostInARow }
 			if s := c.note(ctx, func(s *turns.State) {
 				if s.Phase == turns.Running && !isLast(s) {
 					s.Phase, s.Holder.End = turns.Calling, end
@@ -156,9 +177,9 @@ func (c *chain) heed(ctx context.Context, d supervisor.Decision, h supervisor.Hi
 	}
 	if d.HandOver != nil && h.Parting != nil { // a successor that starts from now on waits for the keepers to have the job
 		c.later(func() { c.offered = true })
-		c.noteStop(ctx, *h.Parting)
+		c.noteStop(ctx, c.runner.facts(*h.Parting, nil))
 	}
-	if !c.stocked && c.runner.Successors > 0 && c.gotOn {
+	if !c.stocked && c.runner.Successors > 0 && gotOn {
 		c.stocked = true
 		c.later(func() { c.stock(ctx, c.runner.Successors) })
 	}
@@ -183,11 +204,15 @@ func (c *chain) stock(ctx context.Context, wanted int) {
 		var id string
 		if id, err = c.Submit(c.acting, p); err == nil {
 			// It may have started already. If the chain has ended meanwhile, it is cancelled with the others.
-			c.noteAnyway(ctx, func(s *turns.State) {
+			if s := c.noteAnyway(ctx, func(s *turns.State) {
 				if s.Holder.Job != id {
 					s.Queue(id)
 				}
-			})
+			}); s.Phase == "" {
+				c.mu.Lock()
+				c.unrecorded = append(c.unrecorded, id)
+				c.mu.Unlock()
+			}
 			c.say("submitted Slurm job " + id + " to take over")
 		}
 	}
@@ -197,45 +222,53 @@ func (c *chain) stock(ctx context.Context, wanted int) {
 }
 
 // takeBack ends an heir that has not resumed the job. The turn comes back first, or that one would take its signal for the end of the chain.
-func (c *chain) takeBack(ctx context.Context) {
-	var heir string
+func (c *chain) takeBack(ctx context.Context, heir string) {
+	ofChain := false
 	c.noteAnyway(ctx, func(s *turns.State) {
-		if other := slices.DeleteFunc([]string{s.Holder.Allocation, s.Heir}, func(a string) bool { return a == c.own.Allocation || a == "" }); len(other) > 0 {
-			heir = slurm.JobOf(other[0])
+		if s.Holder.Allocation == heir || s.Heir == heir {
+			ofChain = true
 			s.Take(c.own.Member)
 			s.Phase = turns.Calling
 		}
 	})
-	if heir != "" {
-		c.cancel(ctx, []string{heir})
+	if ofChain {
+		c.cancel(ctx, []string{slurm.JobOf(heir)})
 	}
 }
 
 // heedSignals records a cancel at once, since Slurm may kill this process before its last drain has ended.
 func (c *chain) heedSignals(ctx context.Context) {
 	for heeded := 0; rpc.Sleep(c.acting, waits.LookEvery); {
-		signals := c.runner.signalsSoFar()
-		if slices.ContainsFunc(signals[heeded:], isRequest) {
-			if at, asked := slurm.EndedByPerson(c.acting, patience(&c.runner.Config, nil), signals, *c.runner.signalled.Load()); asked {
-				c.close(ctx, c.own.Allocation+wasCancelled, at)
+		f := ending.Facts{Job: ending.Chain, Outcome: Stopped, Cause: ending.Signal, Signals: c.runner.signalsSoFar(), Advanced: true}
+		if slices.ContainsFunc(f.Signals[heeded:], isRequest) {
+			var asked time.Time
+			if f.Standing, asked = c.runner.standing(c.acting, nil); ending.Decide(f).Fate == ending.ByPerson {
+				c.close(ctx, c.own.Allocation+wasCancelled, asked)
 				return
 			}
 		}
-		heeded = len(signals)
+		heeded = len(f.Signals)
 	}
 }
 
-func isRequest(s os.Signal) bool { return !supervisor.WarnsOfLimit(s) }
+func isRequest(s os.Signal) bool { return !ending.WarnsOfLimit(s) }
 
-// close ends the chain, and takes its jobs out of the queue. It does not wait for the other errands.
+// close ends the chain, and takes its jobs out of the queue, even if the store takes no write. It does not wait for the other errands.
 func (c *chain) close(ctx context.Context, why string, at time.Time) {
 	c.enough()
-	s := c.note(ctx, func(s *turns.State) { s.End(why, at) })
-	if s.Phase != turns.Over || s.Holder.Allocation != c.own.Allocation {
-		return
-	}
+	var dismissed []string
+	read := false
+	c.noteAnyway(ctx, func(s *turns.State) {
+		if read = true; s.Holder.Allocation == c.own.Allocation {
+			s.End(why, at)
+			dismissed = slices.Clone(s.Ending.Dismissed)
+		}
+	})
 	c.mu.Lock()
-	fresh := slices.DeleteFunc(slices.Clone(s.Ending.Dismissed), func(id string) bool { return id == c.own.Job || slices.Contains(c.cancelled, id) })
+	if !read {
+		dismissed = c.known
+	}
+	fresh := slices.DeleteFunc(slices.Concat(dismissed, c.unrecorded), func(id string) bool { return id == c.own.Job || slices.Contains(c.cancelled, id) })
 	c.cancelled = append(c.cancelled, fresh...)
 	c.mu.Unlock()
 	if len(fresh) > 0 {
@@ -243,30 +276,43 @@ func (c *chain) close(ctx context.Context, why string, at time.Time) {
 	}
 }
 
-// closeForHalt dates the end by the command, since the user may submit the next chain's job while this one still stops.
-func (c *chain) closeForHalt(ctx context.Context) {
-	at := time.Now()
-	if unixMs := c.runner.halt.Load(); unixMs != 0 {
-		at = time.UnixMilli(unixMs)
+// closeFor is close for a verdict, given when a signal has asked for the stop. A halt is dated by its command, since the
+// user may submit the next chain's job while this one still stops.
+func (c *chain) closeFor(ctx context.Context, f ending.Facts, v ending.Verdict, asked time.Time) {
+	switch {
+	case c == nil || !c.hasTurn:
+	case v.Fate == ending.Done:
+		c.close(ctx, "the job has finished in "+c.own.Allocation, time.Now())
+	case f.Halted || f.Cause == ending.Halt:
+		c.close(ctx, "the job was halted in "+c.own.Allocation, c.runner.halt().At(time.Now()))
+	case v.Spent:
+		c.close(ctx, gotNowhere+", the last being "+c.own.Allocation, time.Now())
+	case f.Outcome == Stopped:
+		c.close(ctx, c.own.Allocation+wasCancelled, asked)
+	default:
+		c.close(ctx, "the job has given up in "+c.own.Allocation, time.Now())
 	}
-	c.close(ctx, "the job was halted in "+c.own.Allocation, at)
 }
 
 // stopping is for when the model has ended, and its last drain begins.
-func (c *chain) stopping(ctx context.Context, result Result) {
+func (c *chain) stopping(ctx context.Context, f ending.Facts) {
 	if c == nil {
 		return
-	} else if !result.Elsewhere && !result.Ousted {
-		c.noteStop(ctx, result)
+	} else if f.Place == ending.Here {
+		c.takeTurn(ctx)
+		c.noteStop(ctx, f)
 	}
-	c.later(func() { c.dismissKeepers(ctx, result) })
+	c.later(func() { c.dismissKeepers(ctx, f.Place) })
 }
 
-func (c *chain) noteStop(ctx context.Context, result Result) {
+// noteStop tells the successors of a stop, unless the last drain may yet change what follows from it.
+func (c *chain) noteStop(ctx context.Context, f ending.Facts) {
+	f.Advanced = true
+	v := ending.Decide(f)
 	c.later(func() {
-		if result.Halted {
-			c.closeForHalt(ctx)
-		} else if result.Outcome == Stopped && result.Requeue {
+		if f.Outcome == Stopped && (f.Halted || f.Cause == ending.Halt) {
+			c.closeFor(ctx, f, v, time.Time{})
+		} else if v.Requeue {
 			c.note(ctx, func(s *turns.State) {
 				if s.Phase != turns.Over {
 					s.Phase = turns.Stopping
@@ -276,76 +322,45 @@ func (c *chain) noteStop(ctx context.Context, result Result) {
 	})
 }
 
-// end is for when the agents have gone. It passes the turn on, or ends the chain.
-func (c *chain) end(ctx context.Context, result Result, err error) {
-	if c == nil || !c.hasTurn {
-		return
-	}
-	c.enough()
-	c.wait()
-	r := c.runner
-	failed := err != nil && r.launched && result.Outcome != Stopped
-	at, asked := time.Now(), false
-	if slices.ContainsFunc(r.signalsSoFar(), isRequest) && !result.Requeue && !r.stray {
-		at, asked = slurm.EndedByPerson(ctx, patience(&r.Config, r.emit), r.signalsSoFar(), *r.signalled.Load())
-	}
-	barren := c.countBarren(ctx, result)
-	switch {
-	case result.Heir != "":
-		c.note(ctx, func(s *turns.State) {
-			if s.Heir != result.Heir {
-				s.End("the job has gone on outside the chain, in "+result.Heir, time.Now())
-			}
-		})
-	case result.Keepers == "" && (result.Elsewhere || result.Ousted):
-	case result.Halted:
-		c.closeForHalt(ctx)
-	case asked:
-		c.close(ctx, c.own.Allocation+wasCancelled, at)
-	case err == nil && result.Outcome == Finished:
-		c.close(ctx, "the job has finished in "+c.own.Allocation, time.Now())
-	case err == nil && result.Outcome == GaveUp, failed && len(r.signalsSoFar()) == 0:
-		c.close(ctx, "the job has given up in "+c.own.Allocation, time.Now())
-	case barren >= mostBarren:
-		c.close(ctx, fmt.Sprint(barren, " allocations in a row have saved no later step, the last being ", c.own.Allocation), time.Now())
-	default: // the next may have better nodes, or more time
-		s := c.note(ctx, func(s *turns.State) {
-			if s.Phase != turns.Over {
-				s.Phase = turns.Free
-			}
-			if result.Requeue {
-				s.Queue(c.own.Job)
-			}
-		})
-		others := slices.DeleteFunc(s.Queued, func(id string) bool { return id == c.own.Job })
-		c.Welcome(ctx, others)
-		if !result.Requeue {
-			limited, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
-			defer cancel()
-			waiting, unknown := slurm.Waiting(limited, slurm.Patience{}, others)
-			c.followed = len(waiting) > 0 && unknown == nil
-		}
+// noteNodes comes before the others are given back, since a successor may start on those at once.
+func (c *chain) noteNodes(ctx context.Context, kept []string) {
+	if c != nil {
+		c.note(ctx, func(s *turns.State) { s.Holder.Nodes = topology.Fold(kept) })
 	}
 }
 
-// countBarren returns how many allocations in a row have now saved no later step. An heir may have the turn already.
-func (c *chain) countBarren(ctx context.Context, result Result) int {
-	barren := result.IsBarren() || result.Heir != "" && !c.gotOn
-	if !barren && !c.gotOn && !result.Requeue {
-		return 0
+// passOn is for when the agents have gone, and the verdict does not end the chain.
+func (c *chain) passOn(ctx context.Context, result Result, v ending.Verdict) {
+	if c == nil || !c.hasTurn || v.Turn == ending.Keep {
+		return
 	}
-	count := -1 // a change may be tried again after it has taken effect
-	c.noteAnyway(ctx, func(s *turns.State) {
-		if count < 0 {
-			if count = 0; barren {
-				count = s.Barren + 1
-			}
+	s := c.note(ctx, func(s *turns.State) {
+		if v.Turn == ending.Follow && s.Heir != result.Heir {
+			s.End("the job has gone on outside the chain, in "+result.Heir, time.Now())
+		} else if v.Turn == ending.Pass && s.Phase != turns.Over {
+			s.Phase = turns.Free
 		}
-		if s.Phase != turns.Over {
-			s.Barren = count
+		if v.Requeue {
+			s.Queue(c.own.Job)
 		}
 	})
-	return count
+	if v.Turn == ending.Pass && v.Pause == 0 { // or else they keep their own pauses
+		c.Welcome(ctx, slices.DeleteFunc(s.Queued, func(id string) bool { return id == c.own.Job }))
+	}
+}
+
+// isFollowed reports whether a queued job is known to go on with this one's work.
+func (c *chain) isFollowed(ctx context.Context) bool {
+	if c == nil || !c.hasTurn {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+	defer cancel()
+	c.mu.Lock()
+	others := slices.DeleteFunc(slices.Concat(c.known, c.unrecorded), func(id string) bool { return id == c.own.Job || slices.Contains(c.cancelled, id) })
+	c.mu.Unlock()
+	waiting, unknown := slurm.Waiting(ctx, slurm.Patience{}, others)
+	return len(waiting) > 0 && unknown == nil
 }
 
 func (c *chain) cancel(ctx context.Context, ids []string) {

@@ -43,16 +43,7 @@ func (r *runner) agentsEnded(status *pb.Status) bool {
 
 // awaitFirstSave gives a job's first save the time that the drain gives any later one. Until
 // that has ended, the job seems to have nothing to drain. If it fails, the job has indeed nothing.
-// If a requeue is due, the wait ends with the allocation, since Slurm is about to kill this process.
-func (r *runner) awaitFirstSave(ctx context.Context, requeue bool) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	if requeue {
-		go func() {
-			r.site.limit.Await(ctx)
-			cancel(errors.New("the allocation has ended"))
-		}()
-	}
+func (r *runner) awaitFirstSave(ctx context.Context) {
 	var headway facts.Headway
 	for asked, began := false, time.Now(); ctx.Err() == nil; asked = true {
 		if r.last.GetJob() != "" {

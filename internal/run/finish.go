@@ -24,46 +24,44 @@ import (
 func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result Result, err error) (Result, error) {
 	h := s.History()
 	switch {
-	case ctx.Err() != nil, result.Elsewhere, errors.Is(err, errAgentsEnded):
+	case ctx.Err() != nil, result.Place.IsElsewhere(), errors.Is(err, errAgentsEnded):
 	case err != nil:
 		if h.Launches > 0 || h.Serving && r.holdsOnlyCopies() {
 			_, undrained := r.drain(ctx, false)
 			err = errors.Join(err, undrained)
 		}
 	case h.Launches > 0 || h.Serving: // even with no launch, the nodes may hold what an earlier one could not drain
-		if err = r.finish(ctx, s, &result); errors.Is(err, errDeadline) {
-			result.LeaveUndrained(err, r.last)
-			err = nil
+		if err = r.finish(ctx, s, &result); errors.Is(err, errDeadline) || errors.Is(err, errStill) {
+			result.LeaveUndrained(", but " + err.Error())
+			result.Undrained, err = err, nil
+		} else if errors.Is(err, errAgentsEnded) {
+			result.LeaveUndrained("")
 		}
-		result.HeedHalt(r.halt.Load(), r.last.GetHalts())
 		r.awaitRelease(ctx, err == nil && result.Outcome == Finished, result.Forsaken)
 	}
-	if !result.Ousted && (h.Launches > 0 || r.TakeOver && !result.Elsewhere && facts.HeldBy(r.last, r.site.allocation)) { // or else the outputs are another `kedge run`'s to move
+	if !result.Place.HasLastWord() {
+		return result, err
+	}
+	if h.Launches > 0 || r.takesOver && result.Place == ending.Here && facts.HeldBy(r.last, r.site.allocation) { // or else the outputs are another `kedge run`'s to move
 		if advice := r.site.outputs.AdviceOnSeeds(); advice != "" && mayHaveRefusedSeeds(h, result) {
 			r.emit(Event{Kind: "output", Text: advice})
 		}
 		err = cmp.Or(err, r.putOutputsInPlace(ctx, h.RunID, err == nil && result.Outcome == Finished, result.Durable != nil))
 	}
-	if !result.Ousted && h.Launches > 0 && result.Outcome == Stopped && result.Durable == nil && !r.watching() {
+	if h.Launches > 0 && result.Outcome == Stopped && result.Durable == nil && !r.watching() && ctx.Err() == nil {
 		// Without this, the next `kedge files restore` asks the user.
-		_ = reach.WithStore(ctx, r.Store, timing.StoreRead, func(ctx context.Context, st store.Store) error {
-			return firststart.RecordStop(ctx, st, rankenv.LaunchPrefix+r.name)
+		_ = writeToStore(ctx, r.Store, timing.StoreRead, func(ctx context.Context, st store.Store) error {
+			return firststart.RecordStop(ctx, st, r.launchPrefix())
 		})
 	}
 	if err == nil {
 		r.leg.end(ctx, r, &result)
 	}
-	r.lookForHalt(ctx, &result)
-	if !result.Ousted && !errors.Is(context.Cause(ctx), errReplaced) && (h.Launches > 0 || r.waited || h.Last.GetFork() != "") {
-		last := lastPost(result, err, r.last, s)
-		if last.state == jobstate.GaveUp && r.Requeue && result.Requeue {
-			last.state, last.reason = jobstate.Stopped, result.Reason+", and "+last.reason
-		} else if last.state == jobstate.Finished && r.verb == "import" {
-			last.state, last.reason = jobstate.Stopped, "a checkpoint was imported"
-		}
+	r.lookForHalt(ctx, result)
+	r.noticed = r.noticed || h.Last.GetFork() != ""
+	if last := r.lastPost(result, err, r.last, s); last.state != "" && !errors.Is(context.Cause(ctx), errReplaced) {
 		r.starting.makeWay()
 		r.poster.post(last)
-		r.posted = true
 	}
 	return result, err
 }
@@ -74,18 +72,12 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 	r.shrinker = newShrinker(ctx, r, result)
 	defer r.shrinker.wait()
 	defer cancel()
-	r.starved = result.Starved
-	if r.Requeue && result.Outcome == Stopped && !result.Requeue && !result.Halted && len(r.signalsSoFar()) > 0 {
-		result.Requeue = slurm.WasPreemptedAtOnce(ctx)
-	}
-	if r.Requeue && result.Requeue {
-		go r.requeueAtTerm(ctx, *result)
-	}
+	r.starved = result.Outcome == Stopped && result.Cause == ending.Nodes
+	go r.endAtTerm(ctx, *result)
 	if result.Outcome == Stopped {
-		r.awaitFirstSave(ctx, r.Requeue && result.Requeue)
+		r.awaitFirstSave(ctx)
 	}
-	if r.SameNodes && result.Outcome == Stopped && !result.Starved && !result.Undecided && r.leaveOnDisks(ctx, s, result) {
-		result.CreditLastSave()
+	if r.SameNodes && result.Outcome == Stopped && !r.starved && !result.Undecided && r.leaveOnDisks(ctx, s, result) {
 		return nil
 	}
 	if result.Outcome != Finished {
@@ -95,10 +87,10 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 			result.Reason += ". Nothing could be drained: " + err.Error() // which is likely why it ended
 			return nil
 		}
-		if result.CreditLastSave(); err != nil {
+		if err != nil {
 			return err
 		}
-		if result.Undecided || r.Requeue && result.Requeue {
+		if result.Undecided {
 			status, _ := r.tellingStatus(ctx) // without one, the result stands
 			s.Reconsider(result, status)
 		}

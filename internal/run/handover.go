@@ -31,16 +31,16 @@ func (r *runner) findPredecessor(ctx context.Context) error {
 	if r.chain.follows() {
 		return nil
 	} else if status := peek(ctx, r.Store); status != nil {
-		r.predecessor = status.Allocation // it may end before this one's agents are up
+		r.from = status.Allocation // it may end before this one's agents are up
 		return nil
 	}
 	entry, err := lastEntry(ctx, r.Store)
 	if err != nil || entry.GetAllocation() == "" {
-		r.TakeOver = err != nil
+		r.takesOver = err != nil
 		return err
 	}
 	fate, word := r.enquire(ctx, entry.Allocation)
-	r.predecessor, r.TakeOver = entry.Allocation, fate <= supervisor.Alive && word == supervisor.NoWord
+	r.from, r.takesOver = entry.Allocation, fate <= supervisor.Alive && word == supervisor.NoWord
 	return nil
 }
 
@@ -122,8 +122,7 @@ func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
 	defer cancel()
 	background.Go(func() { operator.Watch(ctx, r.Store, r.wake) })
 	r.guest = true
-	defer func() { r.guest, r.last = false, nil }()
-	lobby := supervisor.NewLobby(r.supervision(), r.site.shape, r.predecessor, r.chain.follows(), time.Now())
+	lobby := supervisor.NewLobby(r.site.supervision(), r.site.shape, r.from, r.chain.follows(), time.Now())
 	if r.site.keepers != "" {
 		lobby.FollowKeepers()
 	}
@@ -142,14 +141,13 @@ func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
 		}
 		g.Now, g.Signals, g.AllocationEnd = time.Now(), r.signalsSoFar(), r.allocationEnd()
 		e := lobby.Decide(g)
-		r.predecessor = cmp.Or(lobby.From(), r.predecessor)
+		r.from = cmp.Or(lobby.From(), r.from)
 		for _, event := range e.Events {
 			r.emit(event)
 		}
 		if leaves := e.Result != nil || e.Err != nil; leaves && r.AsKeepers && holdsJob(ctx, r) {
 			return nil, nil //nolint:nilnil // it has the job
 		} else if e.Afresh {
-			r.TakeOver = false
 			return nil, errAfresh
 		} else if e.Enter || e.Result != nil || e.Err != nil {
 			return e.Result, e.Err
@@ -195,7 +193,7 @@ func announceOffer(ctx context.Context, r *runner, s supervisor.Supervisor, d su
 	word := post{state: jobstate.Stopped, reason: "handed over to " + d.HandOver.To, last: r.last, strays: s.LeavesStrays()}
 	if parting := s.History().Parting; parting != nil {
 		last.End()
-		word = partingPost(*parting, r.last, s)
+		word = partingPost(r, *parting, r.last, s)
 		_ = r.putOutputsInPlace(ctx, s.History().RunID, false, true) // it fails only for a job that has finished
 	}
 	word.offered, word.written = true, posted

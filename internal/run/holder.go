@@ -17,7 +17,7 @@ import (
 // the store lacks, or be saving more. It returns once that answers or has ended, or else with a result. If that is one of keepers, it returns its
 // name at once, for agents that take over and so wait by themselves.
 func awaitHolder(ctx context.Context, r *runner) (keepers string, stopped *Result) {
-	if r.TakeOver || !r.inSlurm() {
+	if r.takesOver || !r.inSlurm() {
 		return "", nil
 	}
 	for began, told := time.Now(), false; ; told = true {
@@ -25,7 +25,6 @@ func awaitHolder(ctx context.Context, r *runner) (keepers string, stopped *Resul
 		if entry == nil || ctx.Err() != nil {
 			return "", nil
 		} else if entry.Keeping != nil && !r.isErrand() && r.Ensemble.Place == "" {
-			r.TakeOver = true
 			return entry.Allocation, nil
 		}
 		what := entry.Allocation + ", which does not answer, and may have checkpoints that the store lacks"
@@ -34,7 +33,7 @@ func awaitHolder(ctx context.Context, r *runner) (keepers string, stopped *Resul
 		}
 		signalled, late := len(r.signalsSoFar()) > 0, !r.Deadline.IsZero() && time.Now().After(r.Deadline)
 		if signalled || late || time.Since(began) > r.NodeWait {
-			return "", &Result{Outcome: Stopped, Requeue: !signalled,
+			return "", &Result{Outcome: Stopped, Cause: ending.Outage,
 				Reason: fmt.Sprintf("waited %v for %s; to go on without those, cancel that Slurm job", time.Since(began).Round(time.Second), what)}
 		}
 		rpc.Sleep(ctx, waits.RetryEvery)

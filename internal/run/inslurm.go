@@ -37,9 +37,13 @@ func meetSlurm(ctx context.Context, r *runner, pause time.Duration) (*Result, er
 		}
 	}()
 	rpc.Sleep(ctx, pause)
-	var err error
-	if r.self, err = slurm.Identify(ctx, patience(&r.Config, r.emit)); err != nil && overtaken() {
-		return &Result{Outcome: Stopped, Reason: "stopped waiting for Slurm: " + err.Error()}, nil
+	self, err := slurm.Identify(ctx, patience(&r.Config, r.emit))
+	if r.self = cmp.Or(self, r.self); err != nil && overtaken() {
+		cause := ending.Outage
+		if slices.ContainsFunc(r.signalsSoFar(), isRequest) {
+			cause = ending.Signal
+		}
+		return &Result{Outcome: Stopped, Cause: cause, Reason: "stopped waiting for Slurm: " + err.Error()}, nil
 	}
 	return nil, err
 }

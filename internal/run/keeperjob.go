@@ -63,15 +63,6 @@ func becomeKeepers(c *Config) error {
 	return nil
 }
 
-// findJobToKeep returns a result if no allocation has the job.
-func findJobToKeep(ctx context.Context, r *runner) (*Result, error) {
-	r.TakeOver = true
-	if err := r.findPredecessor(ctx); err != nil || r.TakeOver {
-		return nil, err
-	}
-	return &Result{Outcome: Finished, Reason: "the job is not running, so these keepers are not needed"}, nil
-}
-
 // holdsJob asks the store, since the keepers' leader may not answer just now. If that fails too, the large job has not been
 // released unless its time was up, and takes the job back.
 func holdsJob(ctx context.Context, r *runner) bool {
@@ -85,12 +76,12 @@ func followKeepers(s *site, status *pb.Status) bool {
 	if s.isErrand() || s.member != nil || s.alone || !facts.WithKeepers(status) {
 		return false
 	}
-	s.keepers, s.TakeOver = status.Allocation, true
+	s.keepers, s.takesOver = status.Allocation, true
 	return true
 }
 
 // partingPost tells the next run what only the keepers have, so that it can say so if their time has run out.
-func partingPost(result Result, last *pb.Status, s supervisor.Supervisor) post {
+func partingPost(r *runner, result Result, last *pb.Status, s supervisor.Supervisor) post {
 	if newest := facts.Newest(last); newest.GetState() == pb.StateSaved {
 		result.Left = &pb.Left{Id: newest.Id, Step: newest.Step}
 		for _, node := range facts.Waiting(last, result.Keepers) {
@@ -98,32 +89,30 @@ func partingPost(result Result, last *pb.Status, s supervisor.Supervisor) post {
 		}
 	}
 	result.Reason += "; the last checkpoint went to the keepers of " + result.Keepers
-	return lastPost(result, nil, last, s)
+	return r.lastPost(result, nil, last, s)
 }
 
 // concludeKeeping is conclude for keepers. They leave the job's notice and outputs alone.
 func concludeKeeping(ctx context.Context, r *runner, s supervisor.Supervisor, result Result, err error) (Result, error) {
-	if ctx.Err() != nil || result.Elsewhere {
+	if ctx.Err() != nil || result.Place.IsElsewhere() {
 		if result.Heir != "" {
 			result.Outcome = Finished
 		}
 		return result, err
 	}
-	if result.Halted {
+	halted := r.halt().Heard()
+	if halted {
 		endChainAsKeepers(ctx, r)
 	}
-	durable, undrained := drainUntilHeir(ctx, r, !result.Halted)
+	durable, undrained := drainUntilHeir(ctx, r, !halted)
 	if errors.Is(undrained, errHeirWaits) {
 		result, err = r.supervise(ctx, s)
 		return concludeKeeping(ctx, r, s, result, err)
 	}
-	if !result.Halted && r.halt.Load() != 0 {
+	if !halted && r.halt().Heard() {
 		endChainAsKeepers(ctx, r)
 	}
 	if err = errors.Join(err, undrained); err != nil {
-		hook := notify.New(r.Notify, r.Store, func(text string) { r.emit(Event{Kind: "notify", Text: text}) })
-		defer hook.Close()
-		hook.Send(notify.Event{Kind: notify.Stalled, Text: "the keepers end with what the store lacks: " + err.Error()})
 		return result, err
 	}
 	for began := time.Now(); r.last.GetHandover().GetNodes() > 0 && time.Since(began) < waits.JoinWait && rpc.Sleep(ctx, waits.PollEvery); {
@@ -166,19 +155,17 @@ func endChainAsKeepers(ctx context.Context, r *runner) {
 	if !r.inSlurm() {
 		return
 	}
-	c, at := &chain{runner: r}, time.UnixMilli(cmp.Or(r.halt.Load(), time.Now().UnixMilli()))
+	c, at := &chain{runner: r}, r.halt().At(time.Now())
 	var queued []string
-	s := c.noteAnyway(ctx, func(s *turns.State) {
+	c.noteAnyway(ctx, func(s *turns.State) { // they are cancelled even if the store takes no write
 		if s.Phase != "" {
 			s.End("the job was halted while keepers had it", at)
+			queued = slices.Clone(s.Ending.Dismissed)
 		}
 	})
-	if s.Ending != nil {
-		queued = s.Ending.Dismissed
-	}
-	own := slurm.JobOf(r.predecessor)
+	own := slurm.JobOf(r.from)
 	queued = slices.DeleteFunc(queued, func(id string) bool { return id == own })
-	if slurm.FateOf(ctx, r.predecessor) == supervisor.Retired { // as when it has requeued itself
+	if slurm.FateOf(ctx, r.from) == supervisor.Retired { // as when it has requeued itself
 		queued = append(queued, own)
 	}
 	if len(queued) > 0 {
@@ -197,11 +184,11 @@ func watchQueue(ctx context.Context, r *runner) {
 		if err != nil {
 			continue
 		}
-		jobs := append(s.Queued, slurm.JobOf(r.predecessor))
-		if s.Phase == turns.Running && s.Holder.Allocation != r.predecessor { // it has the turn, and its agents are starting
+		jobs := append(s.Queued, slurm.JobOf(r.from))
+		if s.Phase == turns.Running && s.Holder.Allocation != r.from { // it has the turn, and its agents are starting
 			jobs = append(jobs, s.Holder.Job)
 		}
-		if start, err := slurm.FirstStart(ctx, jobs, r.predecessor); err == nil {
+		if start, err := slurm.FirstStart(ctx, jobs, r.from); err == nil {
 			r.nextStart.Store(&start)
 		}
 	}
@@ -230,8 +217,8 @@ func (c *chain) callKeepers(lasting time.Duration) {
 }
 
 // dismissKeepers cancels a small job that has not been given the job, and never will be.
-func (c *chain) dismissKeepers(ctx context.Context, result Result) {
-	used := c.offered && result.Elsewhere
+func (c *chain) dismissKeepers(ctx context.Context, place ending.Place) {
+	used := c.offered && place.IsElsewhere()
 	if c.keepers != "" && !used {
 		c.cancel(ctx, []string{c.keepers})
 	}

@@ -54,11 +54,8 @@ func (l *leg) begin(ctx context.Context, r *runner) (result *Result, err error) 
 	if !l.IsSet() {
 		return result, nil
 	}
-	job := r.Config
-	l.try = r.launches
-	if job.Store, err = jobsStore(&job); err != nil {
-		return nil, err
-	}
+	job := &r.Config
+	l.try = r.launchPrefix()
 	// A tool gives a try up at its signal, and may start the next while that one still takes its last checkpoint, or finishes.
 	for began, told := time.Now(), false; ; told = true {
 		err := reach.WithStore(ctx, job.Store, timing.StoreWork, func(ctx context.Context, st store.Store) (err error) {
@@ -69,10 +66,10 @@ func (l *leg) begin(ctx context.Context, r *runner) (result *Result, err error) 
 		case err != nil:
 			return nil, err
 		case l.place.Done:
-			return l.confirm(ctx, &job)
+			return l.confirm(ctx, job)
 		case len(r.signalsSoFar()) > 0:
-			return &Result{Outcome: Stopped, Reason: "got a signal before the first launch"}, nil
-		case time.Since(began) > r.NodeWait || !isSupervised(ctx, &job):
+			return &Result{Outcome: Stopped, Cause: ending.CauseOf(r.signalsSoFar()[0]), Reason: "got a signal before the first launch"}, nil
+		case time.Since(began) > r.NodeWait || !isSupervised(ctx, job):
 			return result, nil
 		case !told:
 			r.emit(Event{Kind: "wait", Text: "waiting for the last try of this job to end"})

@@ -181,7 +181,7 @@ func (r *runner) leave(ctx context.Context, result Result, err error) (Result, e
 	} else if errors.Is(err, errFinished) {
 		return Result{Outcome: Finished, Reason: err.Error()}, nil
 	} else if errors.Is(err, errHalted) {
-		return Result{Outcome: Stopped, Halted: true, Reason: err.Error()}, nil
+		return Result{Outcome: Stopped, Cause: ending.Halt, Reason: err.Error()}, nil
 	}
 	var down []string
 	for name, n := range facts.ByName(r.last) {
@@ -200,7 +200,7 @@ func (r *runner) leave(ctx context.Context, result Result, err error) (Result, e
 			if err != nil {
 				return err
 			}
-		} else if result.Halted {
+		} else if r.halt().Heard() || result.Cause == ending.Halt {
 			if err := r.member.Halt(ctx); err != nil {
 				return err
 			}
@@ -227,11 +227,11 @@ func (r *runner) mayRequeue(ctx context.Context, reason string) bool {
 		limited, cancel := context.WithTimeout(ctx, waits.JoinWait)
 		granted, working, err := r.member.AskToRequeue(limited)
 		cancel()
-		end := r.site.limit.End()
+		end := r.slurmJob.Load().Tracker().End()
 		switch {
 		case err == nil && working == 0:
 			return granted
-		case !end.IsZero() && time.Now().After(end) && slices.Contains(r.signalsSoFar(), os.Signal(syscall.SIGTERM)):
+		case !end.IsZero() && time.Now().After(end) && r.hasTerm():
 			return true
 		case !told:
 			r.emit(Event{Kind: "wait", Text: "waiting for the other members to end before the Slurm job is requeued: " + reason})

@@ -74,7 +74,7 @@ func (r *runner) setOutputsAside(ctx context.Context, p supervisor.Plan, status 
 	if errors.As(err, new(outputs.RefusedError)) {
 		outcome = GaveUp
 	}
-	return &Result{Outcome: outcome, Reason: err.Error(), Launches: p.Number - 1}, nil
+	return &Result{Outcome: outcome, Cause: ending.Outage, Reason: err.Error(), Launches: p.Number - 1}, nil
 }
 
 func (r *runner) epochOf(status *pb.Status) outputs.Epoch {

@@ -21,12 +21,15 @@ import (
 type poller struct {
 	store   string
 	name    string                // its supervisor's ID
+	own string // the allocation of the agents that end with it, if any
 	client  *operator.Client      // the last to get an answer
 	last    *pb.Status            // and that answer
 	drained bool                  // the store had all that was due, by the last answer that could tell
-	halt    atomic.Int64          // the last HaltUnixMs that any has had
 	found   chan *operator.Client // set while a search is under way
 	guest   bool                  // the job may be with another allocation, so this process does not supervise it
+
+	mu sync.Mutex // for those who do not poll
+	halts facts.Halt
 
 	// These are for the job's timesheet, as in pb.Launcher.
 	started time.Time
@@ -43,6 +46,37 @@ type poller struct {
 	// These tell the leader how long keepers must last.
 	stopsBy   time.Time
 	lastDrain time.Duration
+}
+
+// anew returns a poller that has heard nothing, but keeps this one's way to the leader.
+func (p *poller) anew() *poller {
+	return &poller{store: p.store, name: p.name, own: p.own, client: p.client, started: p.started, nodes: p.nodes, watches: p.watches, lastSet: p.lastSet}
+}
+
+// seen is last, for any goroutine.
+func (p *poller) seen() *pb.Status {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last
+}
+
+func (p *poller) halt() facts.Halt {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.halts
+}
+
+func (p *poller) hearHalt(status *pb.Status) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.halts.Hear(status, facts.HeldBy(status, p.own))
+}
+
+// hearHalts takes in the count of the store's log.
+func (p *poller) hearHalts(count uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.halts.HearCount(count)
 }
 
 // noteFailures takes in the supervisor's last. An exit is told sooner than that is judged, and must not be taken back meanwhile.
@@ -168,8 +202,10 @@ func (p *poller) poll(ctx context.Context) (*pb.Status, error) {
 			client.Close()
 		}
 	}
+	p.mu.Lock()
 	p.client, p.last = best.client, cmp.Or(best.answer.GetStatus(), p.last)
+	p.mu.Unlock()
+	p.hearHalt(best.answer.GetStatus())
 	p.drained = p.last != nil && !facts.Undrained(p.last) && (p.drained || p.last.Waiting == "")
-	p.halt.Store(cmp.Or(p.last.GetHaltUnixMs(), p.halt.Load()))
 	return best.answer.GetStatus(), best.err
 }

@@ -159,12 +159,12 @@ func (c *Config) lastNotice(ctx context.Context, limit time.Duration) (n *pb.Not
 }
 
 // lastRun also reports whether that one may have left ranks behind, as when its own node died. A damaged notice cannot deny that, nor show that the job came to its end.
-func (c *Config) lastRun(ctx context.Context) (n *pb.Notice, leftRunning bool, err error) {
+func (s *site) lastRun(ctx context.Context) (n *pb.Notice, leftRunning bool, err error) {
 	limit := timing.StoreRead
-	if c.TakeOver { // it has the job by now, and to begin again would give that back
+	if s.takesOver { // it has the job by now, and to begin again would give that back
 		limit = timing.StoreWork
 	}
-	if n, err = c.lastNotice(ctx, limit); errors.Is(err, ledger.ErrDamaged) {
+	if n, err = s.lastNotice(ctx, limit); errors.Is(err, ledger.ErrDamaged) {
 		return &pb.Notice{State: jobstate.Running}, true, nil
 	} else if err != nil {
 		return nil, false, fmt.Errorf("%w: %w", errStoreSilent, err)
@@ -173,16 +173,19 @@ func (c *Config) lastRun(ctx context.Context) (n *pb.Notice, leftRunning bool, e
 	return n, cutShort || n.GetStrays(), nil
 }
 
-// lastPost describes the end of a job.
-func lastPost(r Result, err error, last *pb.Status, s supervisor.Supervisor) post {
-	p := post{reason: r.Reason, last: last, strays: s.LeavesStrays(), left: r.Left}
+// lastPost describes the end of a job. It has no state if that is not for this run to say.
+func (r *runner) lastPost(result Result, err error, last *pb.Status, s supervisor.Supervisor) post {
+	f := r.facts(result, err)
+	v := ending.Decide(f)
+	// A job that was given back has not ended, so no successor may go by this word.
+	p := post{state: v.Notice, reason: r.explain(result, f, v), last: last, strays: s.LeavesStrays(), left: result.Left, offered: result.Place == ending.WithHolder}
 	switch {
-	case err != nil && errcode.CodeOf(err) != errcode.Unsafe: // status tells of missed pins for as long as they stand
-		p.state, p.reason = jobstate.GaveUp, err.Error()
-	case r.Starved:
-		p.state = jobstate.OutOfNodes
-	default:
-		p.state = map[Outcome]string{Finished: jobstate.Finished, Stopped: jobstate.Stopped, GaveUp: jobstate.GaveUp}[r.Outcome]
+	case err != nil && p.state == jobstate.GaveUp:
+		p.reason = err.Error()
+	case err != nil && p.state != jobstate.Finished:
+		p.reason = strings.TrimPrefix(p.reason+", and "+err.Error(), ", and ")
+	case p.state == jobstate.Finished && r.verb == "import":
+		p.state, p.reason = jobstate.Stopped, "a checkpoint was imported"
 	}
 	return p
 }

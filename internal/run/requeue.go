@@ -15,68 +15,48 @@ import (
 	"halyard.example/kedge/internal/run/reach"
 )
 
+// mayBeRequeued is true of any job that is going to be. It costs no question.
+func (r *runner) mayBeRequeued(result Result) bool {
+	f := r.facts(result, nil)
+	f.Standing, f.Advanced = ending.TimeLimit, true
+	return ending.Decide(f).Requeue
+}
+
 // lookForHalt is the last look before a requeue. The leader refuses any halt that comes after it.
-func (r *runner) lookForHalt(ctx context.Context, result *Result) {
-	if result.HeedHalt(r.halt.Load(), 0); !r.Requeue || !result.Requeue || result.Elsewhere {
+func (r *runner) lookForHalt(ctx context.Context, result Result) {
+	if !r.mayBeRequeued(result) || result.Place.IsElsewhere() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 	defer cancel()
 	answer, _ := reach.AnswerTo(ctx, r.Store, &pb.Command{Verb: pb.Command_REQUEUE, From: r.name}) // lookForStoredHalt makes up for none
-	result.HeedHalt(answer.GetStatus().GetHaltUnixMs(), answer.GetStatus().GetHalts())
-}
-
-// heedStraySignals reports whether the job has been stopped only by signals that no person has sent, and then judges its requeue anew.
-func heedStraySignals(ctx context.Context, r *runner, result *Result) bool {
-	stopped := r.Requeue && result.Outcome == Stopped && !result.Requeue && !result.Halted && result.Heir == "" && !result.Ousted
-	if signals := r.signalsSoFar(); !stopped || !slices.Contains(signals, os.Signal(syscall.SIGTERM)) || !slurm.AreStray(ctx, patience(&r.Config, r.emit), signals) {
-		return false
-	}
-	result.HeedStraySignal()
-	result.HeedHalt(r.halt.Load(), r.last.GetHalts())
-	return true
+	r.hearHalt(answer.GetStatus())
 }
 
 // lookForStoredHalt is for when the agents have ended. It finds a halt that went to a leader which this process could not reach.
-func (r *runner) lookForStoredHalt(ctx context.Context, result *Result) {
-	if r.Requeue && result.Requeue {
+func (r *runner) lookForStoredHalt(ctx context.Context, result Result) {
+	if r.supervised && r.mayBeRequeued(result) {
 		ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 		defer cancel()
 		entry, _ := lastEntry(ctx, r.Store) // a store that is down must not end the campaign
-		result.HeedHalt(0, entry.GetHalts())
+		r.hearHalts(entry.GetHalts())
 	}
 }
 
 // requeue does no harm if Slurm has requeued the job already.
-func (r *runner) requeue(ctx context.Context, reason string) error {
+func (r *runner) requeue(ctx context.Context, reason string, pause time.Duration) error {
+	if pause > 0 {
+		reason += "; it has got nowhere, so it stays in the queue for " + units.FormatDuration(pause) + " at least"
+	}
 	// Slurm may end this process before the caller can report anything.
 	r.emit(Event{Kind: "requeue", Text: "requeueing the Slurm job: " + reason})
-	var allocation *slurm.Allocation
-	if r.site != nil {
-		allocation = r.site.slurm
-	}
-	err := allocation.Requeue(ctx, patience(&r.Config, r.emit))
-	if err == nil && r.chain != nil {
-		r.chain.Defer(ctx, r.chain.deferral, r.chain.behind)
-	}
+	err := r.slurmJob.Load().Requeue(ctx, patience(&r.Config, r.emit))
 	if errors.Is(err, slurm.ErrCancelled) {
-		if r.emit(Event{Kind: "requeue", Text: err.Error()}); r.chain != nil {
-			r.chain.close(ctx, r.chain.own.Allocation+wasCancelled, time.Now())
-		}
-		return nil
+		r.emit(Event{Kind: "requeue", Text: err.Error()})
+	} else if err == nil && r.chain != nil {
+		r.chain.Defer(ctx, max(pause, r.chain.deferral), r.chain.behind)
+	} else if err == nil {
+		slurm.Postpone(ctx, pause)
 	}
 	return err
-}
-
-// requeueAtTerm runs beside the last drain, which may go on until Slurm kills this process. It asks
-// once Slurm has begun to end the allocation, since a requeue before that would cut the drain short.
-func (r *runner) requeueAtTerm(ctx context.Context, result Result) {
-	for r.site.limit.Await(ctx); ctx.Err() == nil; rpc.Sleep(ctx, waits.PollEvery) {
-		if slices.Contains(r.signalsSoFar(), os.Signal(syscall.SIGTERM)) {
-			if r.lookForHalt(ctx, &result); result.Requeue {
-				_ = r.requeue(ctx, result.Reason) // Run tries again, and reports
-			}
-			return
-		}
-	}
 }

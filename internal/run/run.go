@@ -101,12 +101,9 @@ type Config struct {
 	OnEvent        func(Event) // called by one goroutine at a time
 
 	verb      string                     // of a command that is Kedge itself
-	launches  string                     // how the names of this supervisor's begin
 	hostRanks []int                      // of each host, as asked of PBS
 	pbsEnd    *atomic.Pointer[time.Time] // nil unless PBS did not answer at the start
-	self      *slurm.Self                // nil unless Slurm starts the ranks
 	keeping   *supervisor.Keeping        // nil without AsKeepers
-	member    *membership                // nil outside an ensemble
 }
 
 // Result, Outcome and Event are what Run reports.
@@ -126,37 +123,28 @@ const (
 // Run supervises the job to its end, and makes its newest checkpoint durable.
 // If ctx ends first, the job is killed and nothing is drained.
 func Run(ctx context.Context, c Config) (Result, error) {
-	if err := c.complete(); err != nil {
-		c.ReportFailedStart(ctx, err)
-		return Result{}, err
-	}
+	refusal := c.complete()
 	// The wait for each rank or agent takes a thread, and Go would end a process that has 10,000.
 	debug.SetMaxThreads(math.MaxInt32)
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	r := &runner{Config: c, wake: make(chan struct{}, 1), abort: abort, leg: leg{Request: c.Leg}}
-	r.hook = newHook(&c, r.emit)
+	r := newRunner(c)
+	r.abort, r.leg = abort, leg{Request: c.Leg}
 	defer r.hook.Close()
+	if refusal != nil {
+		return r.end(ctx, Result{}, refusal)
+	}
 	saving, ended := context.WithCancel(ctx)
 	defer ended()
 	r.stall = r.hook.WatchSaves(saving, c.NotifyAfter)
 	go r.countSignals(ctx)
 	defer r.closePlace()
 	r.starting = c.announceStart(ctx)
-	result, err := r.runInAllocation(ctx)
-	if !c.Requeue || !result.Requeue { // or else it may yet wait for the controller
+	result, err := unpanicked(func() (Result, error) { return r.runInAllocation(ctx) })
+	if !r.Requeue || result.Outcome != Stopped { // or else it may yet wait long for the controller
 		ended()
 	}
-	r.reportEnd(ctx, result, err)
-	if ctx.Err() == nil && c.Requeue && result.Requeue && r.mayRequeue(ctx, result.Reason) {
-		if failure := r.requeue(ctx, result.Reason); failure != nil {
-			why := "the Slurm job could not be requeued: " + failure.Error()
-			r.hook.Send(notify.Event{Kind: notify.GaveUp, Text: why})
-			r.postAside(ctx, jobstate.GaveUp, why)
-			err = errors.Join(err, failure)
-		}
-	}
-	return result, err
+	return r.end(ctx, result, err)
 }
 
 func (r *runner) runInAllocation(ctx context.Context) (Result, error) {
@@ -170,25 +158,10 @@ func (r *runner) runInAllocation(ctx context.Context) (Result, error) {
 			return *cmp.Or(stopped, &Result{}), err
 		}
 	}
-	var result Result
-	var err error
-	if r.Chain {
-		result, err = runInTurn(ctx, r)
-	} else {
-		result, err = r.runOnceStoreAnswers(ctx)
+	if r.hadStore = r.Requeue && r.self.IsRequeued(); r.Chain {
+		return runInTurn(ctx, r)
 	}
-	r.stray = heedStraySignals(ctx, r, &result)
-	r.lookForStoredHalt(ctx, &result)
-	result, err = r.leave(ctx, result, err)
-	if ctx.Err() == nil {
-		r.chain.end(ctx, result, err)
-	}
-	if errors.Is(context.Cause(ctx), errReplaced) {
-		return Result{Outcome: GaveUp, Reason: errReplaced.Error(), Launches: result.Launches, Ousted: true}, nil
-	} else if ctx.Err() != nil {
-		return result, context.Cause(ctx)
-	}
-	return result, err
+	return r.runOnceStoreAnswers(ctx, entrance{takesOver: r.TakeOver || r.AsKeepers})
 }
 
 // identify tells an errand from the job.
@@ -241,10 +214,13 @@ func (c *Config) complete() (err error) {
 		}
 	}
 	// A rank or an agent may have another working directory.
-	if store.IsPath(c.Store) {
-		if c.Store, err = vfs.Abs(c.Store); err != nil {
-			return err
-		}
+	if c.LocalDir != "" {
+		c.Store, err = jobsStore(c)
+	} else if store.IsPath(c.Store) {
+		c.Store, err = vfs.Abs(c.Store)
+	}
+	if err != nil {
+		return err
 	}
 	c.Requeue = c.Requeue || c.Chain
 	c.MaxFailures = cmp.Or(c.MaxFailures, DefaultMaxFailures)

@@ -32,37 +32,27 @@ import (
 // Slurm signals every step at once when it cancels, preempts or requeues a job.
 var errAgentsEnded = errcode.New(errcode.NoAgent, "the agents were ended together with the job, so the next run resumes from the newest checkpoint that it can reach; to stop cleanly, signal only kedge run, or use `kedge halt`")
 
-// runner is the impure half of Run.
+// runner is the impure half of Run. Its Config does not change once a try has begun.
 type runner struct {
 	Config
-	site *site
-	poller
-	poster *poster
-	waited bool          // status has been told that the job waits
-	wake   chan struct{} // a signal came, or news from the leader
+	*try // the one under way, or the last
+
+	leg     leg
+	chain   *chain
+	member  *membership // nil outside an ensemble
+	self    *slurm.Self // nil unless Slurm starts the ranks
+	slurmJob atomic.Pointer[slurm.Allocation]
+	hadStore bool // an earlier allocation of this campaign has used the store
 
 	starting startingWord
-	posted   bool // the notice tells how it has ended
+	tally    tally
+	closing  closing
 
-	leg leg
-
-	stray    bool // it was stopped by a signal that no person has sent
-	launched bool
-	starved  bool // the job has waited out NodeWait, so its drain does not wait for nodes again
-
-	holding sync.Once // says that the agents stay for their copies
-
-	shrinker *shrinker // set during the last drain
-
-	abort  context.CancelCauseFunc // ends the job with no drain
-	tenure tenure
-
-	chain       *chain
-	predecessor string // the allocation to take over from, if that is known beforehand
-	nextStart   atomic.Pointer[time.Time]
+	wake  chan struct{} // a signal came, or news from the leader
+	abort context.CancelCauseFunc // ends the job with no drain
 
 	emitting sync.Mutex
-	hook     *notify.Hook
+	hook     *notify.Hook // nil for an errand, which does not run the job
 	stall    *notify.Stall
 
 	mu      sync.Mutex
@@ -71,92 +61,13 @@ type runner struct {
 	signalled atomic.Pointer[time.Time] // when the last came
 }
 
-func (r *runner) run(ctx context.Context) (Result, error) {
-	var err error
-	r.started, r.watches = time.Now(), r.watching()
-	r.name = strings.ToLower(rand.Text()[:10])
-	r.launches = rankenv.LaunchPrefix + r.name
-	if result, err := r.leg.begin(ctx, r); result != nil || err != nil {
-		return *cmp.Or(result, &Result{}), err
+func newRunner(c Config) *runner {
+	_ = c.identify() // complete reports that
+	r := &runner{Config: c, try: &try{poller: &poller{}}, wake: make(chan struct{}, 1)}
+	if !c.isErrand() {
+		r.hook = newHook(&c, r.emit)
 	}
-	if r.AsKeepers {
-		if needless, err := findJobToKeep(ctx, r); needless != nil || err != nil {
-			return *cmp.Or(needless, &Result{}), err
-		}
-	} else if r.TakeOver {
-		if err := r.findPredecessor(ctx); err != nil {
-			return Result{}, err
-		}
-	}
-	keepers, stopped := awaitHolder(ctx, r)
-	if stopped != nil {
-		return *stopped, nil
-	}
-	if (r.isErrand() || r.verb == "import") && r.LocalDir == "" {
-		if err := r.keepAsTheJob(ctx); err != nil {
-			return Result{}, err
-		}
-	}
-	if r.site, err = openSite(ctx, &r.Config, r.emit); err != nil {
-		return Result{}, err
-	}
-	sayUnused(r.site)
-	r.site.keepers = cmp.Or(r.site.keepers, keepers)
-	r.predecessor = cmp.Or(r.site.keepers, r.predecessor)
-	orderly := false
-	defer func() {
-		if r.site.close(); orderly {
-			endLease(ctx, r.Store, r.site.allocation)
-		}
-	}()
-	r.store, r.lastSet, r.nodes = r.Store, r.site.lastSet.Load, len(r.site.hosts())
-	if r.client, err = operator.Dial(ctx, r.Store); err != nil {
-		return Result{}, err
-	}
-	defer func() { r.client.Close() }()
-	if r.TakeOver && r.site.agents != nil {
-		if result, err := r.awaitJob(ctx); result != nil || err != nil {
-			return *cmp.Or(result, &Result{}), err
-		}
-	}
-	r.chain.enter(ctx)
-	r.launched = r.AsKeepers // they may have the only copies from now on, so nothing may make them begin again
-	before, strays, err := r.lastRun(ctx)
-	if err != nil && !r.AsKeepers {
-		return Result{}, err
-	}
-	r.site.afterFinish, r.site.stayed = before.GetState() == jobstate.Finished, before.GetRanksStay()
-	if r.poster, err = startPoster(ctx, r.Store, before, r.site.stayingScript); err != nil {
-		return Result{}, err
-	}
-	defer r.closePoster(ctx)
-	config := r.supervision()
-	r.poster.mute = config.Errand
-	if r.AsKeepers {
-		config.Keeping.StartUp = time.Duration(before.GetStartUpMs()) * time.Millisecond
-	} else if before != nil {
-		config.Left, config.EndedAt, config.Interrupted = before.Left, &before.Id, before.State != jobstate.Finished
-		config.Blames = before.Blames
-		config.Unfinished, config.Reached = config.Interrupted && !before.Closed, before.Reached
-		config.Rhythm = inheritedSilence(before.Rhythm, rhythmsCommand(&r.Config), config.Unfinished || r.Leg.IsSet())
-	}
-	r.leg.brief(&config)
-	s := supervisor.New(config, r.site.shape, r.name, strays, time.Now())
-	result, err := r.supervise(ctx, s)
-	// Slurm holds a step back while the controller is busy, or one of its nodes does not respond. The next allocation may do better.
-	if heldBack := result.Launches == 0 && r.site.agents.awaitStep(); heldBack && result.Starved {
-		result.Requeue = true
-	}
-	r.chain.stopping(ctx, result)
-	if r.AsKeepers {
-		result, err = concludeKeeping(ctx, r, s, result, err)
-	} else {
-		result, err = r.conclude(ctx, s, result, err)
-	}
-	// Ranks on nodes that a serving leader has lost hold up no relaunch, and so no allocation either.
-	modelEnded := !s.LeavesStrays() || s.History().Serving
-	orderly = err == nil && r.site.agents != nil && !result.Ousted && !result.Elsewhere && modelEnded
-	return result, err
+	return r
 }
 
 func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result, error) {
@@ -188,6 +99,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	var outlived uint32 // signals, by the agents
 	var unused unusedOutputs
 	var lease leaseWatch
+	var gotOn sync.Once
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
 		o := supervisor.Observation{Exit: job.Exit(), Suspended: job.Suspended(), RanksMustStay: r.site.ranksMustStay()}
@@ -242,7 +154,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		o.Removed, o.SigwatchSignalled = r.site.limit.Removed(), r.site.slurm.Signalled()
 		begun := s.History().Launches > 0 || r.AsKeepers
-		if !begun && !r.TakeOver && r.site.agents != nil && followKeepers(r.site, o.Status) { // the first look has missed them
+		if !begun && !r.takesOver && r.site.agents != nil && followKeepers(r.site, o.Status) { // the first look has missed them
 			return Result{}, errServed
 		} else if !begun {
 			if err := r.site.checkFree(o.Status); err != nil {
@@ -272,7 +184,14 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		if err := r.site.reserve.deliver(ctx, &o); err != nil {
 			return Result{}, err
 		}
+		heir := s.History().Heir
 		d := s.Decide(o)
+		if h := s.History(); h.Launches > 0 && h.Last != nil {
+			r.progress.Follow(h.Last)
+		}
+		if r.job().Queues() && r.progress.Saved() { // now, since this process may not live to its end
+			gotOn.Do(func() { go r.tally.clear(ctx, r) })
+		}
 		if err := r.leg.heed(ctx, r.Store, o.Status, s.History(), d.Launch != nil); err != nil {
 			return Result{}, err
 		}
@@ -298,7 +217,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 				r.starting.end()
 				r.poster.post(post{state: jobstate.Running, reason: e.Text, last: r.last})
 			} else if e.Kind == "wait" && answered {
-				r.waited = true
+				r.noticed = true
 				r.poster.post(post{state: jobstate.Waiting, reason: e.Text, last: r.last})
 			}
 		}
@@ -331,7 +250,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		if over := !s.History().UnderWay || d.Launch != nil; over && d.Result == nil {
 			r.noteLaunch(ctx, "", &background)
 		}
-		r.chain.heed(ctx, d, s.History())
+		r.chain.heed(ctx, d, s.History(), heir)
 		if d.Kill || o.Exit != nil {
 			r.end(ctx, job, o.Status, &background)
 			job, ended = nil, job
@@ -341,8 +260,8 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			announceOffer(ctx, r, s, d, ended, posted)
 			background.Go(func() { outcome <- r.handOver(ctx, last, posted, d.HandOver) })
 			handedOver = outcome
-			if parting := s.History().Parting; parting != nil && parting.Requeue && r.Requeue {
-				go r.requeueAtTerm(ctx, *parting)
+			if parting := s.History().Parting; parting != nil {
+				go r.endAtTerm(ctx, *parting)
 			}
 		}
 		if d.Err != nil || d.Result != nil {

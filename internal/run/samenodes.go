@@ -38,7 +38,7 @@ func (r *runner) leaveOnDisks(ctx context.Context, s supervisor.Supervisor, resu
 		default:
 			left := *result
 			left.Durable, left.Left = facts.NewestDurable(status), &pb.Left{Id: newest.Id, Step: newest.Step, Nodes: facts.NamesUp(status)}
-			word := lastPost(left, nil, status, s)
+			word := r.lastPost(left, nil, status, s)
 			word.written = make(chan struct{})
 			r.poster.post(word)
 			select {

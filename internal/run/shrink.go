@@ -181,6 +181,7 @@ func (s *shrinker) shrink(wish *pb.Shrink) error {
 	leavers := ensemble.Without(r.site.hosts(), append(wish.Stay, keepers...))
 	r.site.agents.remove(leavers)
 	if s.slurm != nil {
+		r.chain.noteNodes(s.ctx, ensemble.Without(r.site.hosts(), leavers))
 		if err := s.slurm.Keep(s.ctx, keepers); err != nil {
 			return fmt.Errorf("the keepers drain alone, but Slurm has not taken the other nodes back: %w", err)
 		}

@@ -28,7 +28,11 @@ import (
 
 // site is where a job runs. It knows how to start processes there.
 type site struct {
-	*Config
+	*Config // a copy, in which it fills in what the user has left to it
+	takesOver bool
+	launches string // how the names of its runs begin
+	self *slurm.Self // nil unless Slurm starts the ranks
+	member *membership // nil outside an ensemble
 	shape      supervisor.Shape
 	launcher   mpi.Launcher
 	local      *local.Cluster    // nil on real machines
@@ -55,23 +59,24 @@ type site struct {
 	roster       roster
 }
 
-// openSite fills in what c leaves to the site: the store and spares.
-func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err error) {
-	s = &site{Config: c, launcher: mpi.LauncherOf(c.Command[0]), shape: supervisor.Shape{Ranks: c.Ranks}, emit: emit, input: process.NewInput(c.Stdin)}
+// open learns the site's shape, and starts its agents.
+func (s *site) open(ctx context.Context) (err error) {
+	c, emit := s.Config, s.emit
+	s.launcher, s.shape, s.input = mpi.LauncherOf(c.Command[0]), supervisor.Shape{Ranks: c.Ranks}, process.NewInput(c.Stdin)
 	if s.launcher == mpi.None && (c.Launcher || c.inSlurm()) {
 		s.launcher = mpi.Script
 	}
 	if c.hostsAreMadeUp() && (s.launcher == mpi.Srun || s.launcher == mpi.Mpirun) {
-		return nil, errcode.New(errcode.Invalid, "%s cannot start ranks on the hosts of `kedge local shell`; use Open MPI's mpirun, or name the program itself", c.Command[0])
+		return errcode.New(errcode.Invalid, "%s cannot start ranks on the hosts of `kedge local shell`; use Open MPI's mpirun, or name the program itself", c.Command[0])
 	}
 	if s.launcher > mpi.Script {
 		if n := s.launcher.RankOption(c.Command[1:]); n != 0 && c.Ranks != 0 && n != c.Ranks {
-			return nil, errcode.New(errcode.Invalid, "--ranks is %d, but %s is told to start %d; give only one of them", c.Ranks, c.Command[0], n)
+			return errcode.New(errcode.Invalid, "--ranks is %d, but %s is told to start %d; give only one of them", c.Ranks, c.Command[0], n)
 		} else if n != 0 {
 			s.shape.Ranks = n
 		}
 		if err := s.launcher.CheckCounts(c.Command[0], c.Command[1:]); err != nil && (s.launcher != mpi.Srun || !c.inSlurm()) {
-			return nil, err
+			return err
 		}
 		if arg, ok := s.launcher.PlacesItself(c.Command[1:]); ok && c.LocalDir == "" {
 			return nil, script.OwnHosts(arg, c.Command[0])
@@ -107,9 +112,8 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	}
 	if err != nil {
 		s.close()
-		return nil, err
 	}
-	return s, nil
+	return err
 }
 
 // needsOrder reports whether the launcher may sort the hosts, and the slots must be in that order too. They must if the job
@@ -132,7 +136,6 @@ func (s *site) openLocal() (err error) {
 	if s.local, err = local.Open(s.LocalDir); err != nil {
 		return err
 	}
-	s.Store = s.local.Store()
 	reserved := 0
 	for _, node := range s.local.Nodes() {
 		s.shape.Names = append(s.shape.Names, node.Name)
@@ -169,7 +172,7 @@ func (s *site) startAgents(ctx context.Context, hosts []string, allocation strin
 	if s.Notify != "" && len(s.Shell) > 0 && !s.isErrand() {
 		argv = append(argv, "--notify-if-lost", s.Notify)
 	}
-	if s.TakeOver {
+	if s.takesOver {
 		argv = append(argv, "--take-over")
 	}
 	var err error

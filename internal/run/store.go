@@ -16,7 +16,7 @@ import (
 )
 
 // runOnceStoreAnswers is run, for a store that exists. Until the first launch, it waits out an outage as it would a node's.
-func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
+func (r *runner) runOnceStoreAnswers(ctx context.Context, way entrance) (Result, error) {
 	began := time.Now()
 	until := began.Add(r.NodeWait)
 	if !r.Deadline.IsZero() && r.Deadline.Before(until) {
@@ -30,10 +30,17 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
 		}
 		if err == nil {
 			var result Result
-			if result, err = r.run(ctx); errors.Is(err, errTaken) && time.Now().Before(until) && awaitWindUp(ctx, r) {
-				until = time.Now().Add(r.NodeWait)
-				continue
+			if result, err = r.run(ctx, way); errors.Is(err, errTaken) && time.Now().Before(until) {
+				switch awaitWindUp(ctx, r) {
+				case holderGone:
+					until = time.Now().Add(r.NodeWait)
+					continue
+				case holderEnding: // so nobody goes on with the job
+					result.Place = ending.Here
+				}
+				return result, err
 			} else if errors.Is(err, errAfresh) || errors.Is(err, errServed) && time.Now().Before(until) {
+				way = entrance{takesOver: errors.Is(err, errServed) && r.site.takesOver}
 				r.emit(Event{Kind: "agents", Text: err.Error()})
 				continue
 			} else if errors.Is(err, errNoStep) && refused < r.NodeWait {
@@ -47,14 +54,14 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context) (Result, error) {
 			} else if err == nil || r.launched || !r.storeIsToBlame(ctx, err) {
 				return result, err
 			}
-		} else if !reach.IsOutage(err) {
+		} else if !r.isOutage(err) {
 			return Result{}, err
 		}
 		if tries == 0 {
 			r.emit(Event{Kind: "wait", Text: "waiting for the store: " + err.Error()})
 		}
 		if time.Now().After(until) || len(r.signalsSoFar()) > 0 {
-			return Result{Outcome: Stopped, Reason: fmt.Sprintf("waited %v for the store: %v", time.Since(began).Round(time.Second), err)}, nil
+			return Result{Outcome: Stopped, Cause: ending.Outage, Reason: fmt.Sprintf("waited %v for the store: %v", time.Since(began).Round(time.Second), err)}, nil
 		}
 		select {
 		case <-ctx.Done():
@@ -75,10 +82,24 @@ func (r *runner) statusOnceStoreAnswers(ctx context.Context) (*pb.Status, error)
 var errStoreSilent = errors.New("the store does not answer")
 
 func (r *runner) storeIsToBlame(ctx context.Context, err error) bool {
-	if store.Caused(r.Store, err) && reach.IsOutage(err) || errors.Is(err, errStoreSilent) {
+	if store.Caused(r.Store, err) && r.isOutage(err) || errors.Is(err, errStoreSilent) {
 		return true
 	}
-	return reach.IsOutage(reach.WithStore(ctx, r.Store, timing.StoreRead, setup.Check))
+	return r.isOutage(reach.WithStore(ctx, r.Store, timing.StoreRead, setup.Check))
+}
+
+// isOutage reports whether an error from the store may pass. One that has worked for this campaign is in an outage whatever it says:
+// its file system may be read-only for a while, or not mounted.
+func (r *runner) isOutage(err error) bool { return reach.IsOutage(err) || err != nil && r.hadStore }
+
+// writeToStore is reach.WithStore for work that writes, which would make a directory where a store has been moved or is not mounted.
+func writeToStore(ctx context.Context, location string, limit time.Duration, work func(context.Context, store.Store) error) error {
+	return reach.WithStore(ctx, location, limit, func(ctx context.Context, st store.Store) error {
+		if err := setup.Check(ctx, st); err != nil {
+			return err
+		}
+		return work(ctx, st)
+	})
 }
 
 // probeStore refuses a store on which agents would wait in vain. This machine may not mount it as the one

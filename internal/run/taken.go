@@ -19,27 +19,44 @@ import (
 // errTaken refuses a cluster whose agents would end with another supervisor.
 var errTaken = errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own, or other nodes and --take-over")
 
-// awaitWindUp reports whether the agents of another `kedge run` have left. It returns false as soon as that shows a sign of life.
-func awaitWindUp(ctx context.Context, r *runner) bool {
+// holder is what has become of another `kedge run` that has the job.
+type holder int
+
+const (
+	holderRuns holder = iota
+	holderEnding
+	holderGone // with its agents
+)
+
+// awaitWindUp waits for one that has died or been told to stop, for as long as its agents get on. It returns as soon as that one shows that it goes on.
+func awaitWindUp(ctx context.Context, r *runner) holder {
 	var headway facts.Headway
-	for began, heard, told := time.Now(), time.Now(), false; len(r.signalsSoFar()) == 0 && rpc.Sleep(ctx, waits.PollEvery); {
+	said, state := "", holderRuns
+	for began, heard := time.Now(), time.Now(); len(r.signalsSoFar()) == 0 && rpc.Sleep(ctx, waits.PollEvery); {
 		status := peek(ctx, r.Store)
 		if status == nil {
 			if time.Since(heard) > timing.StoreRead || knockAtVoters(ctx, r.Store) == operator.Refusing {
-				return true
+				return holderGone
 			}
 			continue
 		}
 		heard = time.Now()
 		headway.Update(time.Now(), status)
 		unheard := time.Duration(status.UnsupervisedMs) * time.Millisecond
-		lives := status.Supervised && unheard < time.Since(began)
-		if lives || strings.HasPrefix(status.Allocation, "slurm-") || headway.Still(time.Now(), began) > max(r.NodeWait, 2*waits.StillLimit) {
-			return false
+		lives, limit, wait := status.Supervised && unheard < time.Since(began), max(r.NodeWait, 2*waits.StillLimit), ""
+		switch {
+		case facts.IsStopping(status):
+			state, limit, wait = holderEnding, max(limit, r.StopWait), "the last `kedge run` of this job is stopping, so waiting for its last drain"
+		case lives || strings.HasPrefix(status.Allocation, "slurm-"):
+			return holderRuns
+		case !status.Supervised:
+			state, wait = holderEnding, "the last `kedge run` of this job has gone, so waiting for its agents to end its ranks, drain and leave"
 		}
-		if !status.Supervised && !told {
-			told = true
-			r.emit(Event{Kind: "wait", Text: "the last `kedge run` of this job has gone, so waiting for its agents to end its ranks, drain and leave"})
+		if headway.Still(time.Now(), began) > limit || !r.Deadline.IsZero() && time.Now().After(r.Deadline) {
+			break
+		} else if wait != "" && wait != said {
+			said = wait
+			r.emit(Event{Kind: "wait", Text: wait})
 		}
 		if windup.IsAbandoned(status) && status.TooFewNodes && status.HaltUnixMs == 0 { // to run the job again is the user's word too
 			limited, cancel := context.WithTimeout(ctx, waits.AskTimeout)
@@ -48,5 +65,23 @@ func awaitWindUp(ctx context.Context, r *runner) bool {
 		}
 		rpc.Sleep(ctx, waits.HedgeEvery+time.Duration(len(status.Nodes))*waits.PollPerNode)
 	}
-	return false
+	return state
+}
+
+// goesOnWithout reports whether a job whose start was refused is known to go on. Another `kedge run` may have it. Or a job's script has been
+// run by hand, while the Slurm job that last had it waits in the queue.
+func goesOnWithout(ctx context.Context, c *Config) bool {
+	job := *c
+	if job.Store, _ = jobsStore(c); job.Store == "" || c.isErrand() || c.Notify == "" && !c.Requeue && !c.Chain {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, waits.PostTimeout)
+	defer cancel()
+	if isSupervised(ctx, &job) {
+		return !facts.IsStopping(peek(ctx, job.Store))
+	} else if slurm.Inside() || !c.Requeue && !c.Chain {
+		return false
+	}
+	entry, _ := lastEntry(ctx, job.Store) // what is not known is told
+	return slurm.IsQueued(ctx, entry.GetAllocation())
 }

@@ -22,7 +22,7 @@ import (
 )
 
 // runInTurn is runOnceStoreAnswers for a job of a chain, which may start at any time.
-func runInTurn(ctx context.Context, r *runner) (result Result, err error) {
+func runInTurn(ctx context.Context, r *runner) (Result, error) {
 	link, err := slurm.OpenChain(ctx, r.self, patience(&r.Config, r.emit), append([]string{r.Store}, r.Command...), func(location string) string {
 		entry, _ := lastEntry(ctx, location) // with no answer, the job may still be with its predecessor
 		return entry.GetAllocation()
@@ -32,16 +32,16 @@ func runInTurn(ctx context.Context, r *runner) (result Result, err error) {
 	}
 	c := &chain{Chain: link, runner: r, own: link.Newcomer()}
 	c.acting, c.enough = context.WithCancel(ctx)
-	defer c.enough()
-	c.own.Eager, r.chain = r.TakeOver && c.own.ByUser, c
+	c.own.Eager, r.chain, r.hadStore = r.TakeOver && c.own.ByUser, c, !c.own.ByUser
 	if len(link.Undone) > 0 {
 		c.say("the script has added the same words to " + strings.Join(link.Undone, ", ") + " again, so the job gets the values that it had in the last allocation")
 	}
 	for ; ; c.own.Spurned = true {
-		if unwanted, err := c.askForTurn(ctx); unwanted != nil || err != nil {
+		way, unwanted, err := c.askForTurn(ctx)
+		if unwanted != nil || err != nil {
 			return *cmp.Or(unwanted, &Result{}), err
 		}
-		result, err = r.runOnceStoreAnswers(ctx)
+		result, err := r.runOnceStoreAnswers(ctx, way)
 		turnedAway := err == nil || errcode.CodeOf(err) == errcode.Denied
 		switch {
 		case ctx.Err() != nil || slices.ContainsFunc(r.signalsSoFar(), isRequest):
@@ -49,17 +49,18 @@ func runInTurn(ctx context.Context, r *runner) (result Result, err error) {
 			c.say(cmp.Or(result.Reason, "the job was not handed over"))
 			continue
 		case errors.Is(err, errTaken):
-			return Result{Outcome: Stopped, Requeue: true, Reason: "another `kedge run` has the job"}, nil
+			return Result{Outcome: Stopped, Cause: ending.NotYet, Place: ending.WithHolder, Reason: "another `kedge run` has the job"}, nil
 		}
 		return result, err
 	}
 }
 
-// askForTurn returns a result if this allocation is not to run the job.
-func (c *chain) askForTurn(ctx context.Context) (*Result, error) {
+// askForTurn returns how this allocation is to come by the job, or a result if it is not to.
+func (c *chain) askForTurn(ctx context.Context) (way entrance, _ *Result, _ error) {
 	r := c.runner
 	var verdict turns.Verdict
 	decide := func(s *turns.State) (err error) {
+		r.hadStore = r.hadStore || s.Phase != ""
 		if before, calls := c.Predecessor(); s.Phase == "" && calls {
 			*s = turns.State{Place: s.Place, Phase: turns.Calling, Holder: turns.Member{Allocation: before, Job: slurm.JobOf(before), End: c.own.Began}, Queued: []string{c.own.Job}}
 		}
@@ -70,38 +71,52 @@ func (c *chain) askForTurn(ctx context.Context) (*Result, error) {
 		})
 		return err
 	}
-	s, err := c.amend(ctx, r.NodeWait, decide)
+	s, err := c.awaitTurns(ctx, decide)
 	// A holder that has drained gives the turn up as soon as its agents have gone.
 	for began := time.Now(); err == nil && c.own.Spurned && s.Phase == turns.Stopping && time.Since(began) < waits.JoinWait && rpc.Sleep(ctx, waits.RetryEvery); {
-		s, err = c.amend(ctx, r.NodeWait, decide)
+		s, err = c.awaitTurns(ctx, decide)
 	}
-	if reach.IsOutage(err) && ctx.Err() == nil {
-		return &Result{Outcome: Stopped, Requeue: len(r.signalsSoFar()) == 0, Reason: "it is not known whose turn it is: " + err.Error()}, nil
+	if r.isOutage(err) && ctx.Err() == nil {
+		return way, &Result{Outcome: Stopped, Cause: ending.Outage, Reason: "it is not known whose turn it is: " + err.Error()}, nil
 	} else if err != nil {
-		return nil, err
+		return way, nil, err
 	}
 	c.heir, c.hasTurn = verdict.Verb == turns.TakeOver, verdict.Verb == turns.Resume
 	switch verdict.Verb {
 	case turns.Resume:
-		r.TakeOver, r.predecessor = c.own.Eager && !c.own.Spurned, ""
+		way.takesOver = c.own.Eager && !c.own.Spurned
 		go c.heedSignals(ctx)
 	case turns.TakeOver:
-		r.TakeOver, r.predecessor = true, s.Holder.Allocation
+		way = entrance{takesOver: true, from: s.Holder.Allocation}
 	case turns.GoBack:
 		// A machine with room would start it again every few minutes. The wait grows with the holder's age, and ends well before its stop.
 		c.behind = s.Holder
 		c.deferral = min(time.Since(s.Holder.Began), time.Until(s.Holder.End)-max(r.ChainAhead, s.Holder.End.Sub(s.Holder.Began)/10)) / 2
-		return &Result{Outcome: Stopped, Requeue: true, Elsewhere: true, Reason: verdict.Why}, nil
+		return way, &Result{Outcome: Stopped, Cause: ending.NotYet, Place: ending.WithHolder, Reason: verdict.Why}, nil
 	case turns.Leave:
+		left := &Result{Outcome: Stopped, Cause: ending.Dismissal, Reason: verdict.Why + ", so its chain does not go on here"}
 		if verdict.InDoubt {
-			r.hook.Send(notify.Event{Kind: notify.GaveUp, Text: verdict.Why})
+			left.Cause = ending.Doubt
 		}
 		if others := slices.DeleteFunc(s.Ending.Dismissed, func(id string) bool { return id == c.own.Job }); verdict.Ended && len(others) > 0 {
 			c.cancel(ctx, others)
 		}
-		return &Result{Outcome: Stopped, Elsewhere: true, Reason: verdict.Why + ", so its chain does not go on here"}, nil
+		return way, left, nil
 	}
-	return nil, nil //nolint:nilnil // it is to run the job
+	return way, nil, nil
+}
+
+// awaitTurns is amend at the start, which waits out an outage as it would a node's.
+func (c *chain) awaitTurns(ctx context.Context, change func(*turns.State) error) (turns.State, error) {
+	r := c.runner
+	for began, told := time.Now(), false; ; told = true {
+		s, err := c.amend(ctx, r.NodeWait-time.Since(began), change)
+		if !r.isOutage(err) || time.Since(began) > r.NodeWait || len(r.signalsSoFar()) > 0 || !rpc.Sleep(ctx, waits.PostRetry) {
+			return s, err
+		} else if !told {
+			r.emit(Event{Kind: "wait", Text: "waiting for the store: " + err.Error()})
+		}
+	}
 }
 
 // endOf asks Slurm, and then the store for a last word of the job that came too late for the chain's state.
@@ -113,20 +128,17 @@ func (c *chain) endOf(ctx context.Context, allocation string, began time.Time) (
 	}
 	last, _ := r.lastNotice(ctx, timing.StoreRead) // the state was read just now, so one that fails is damaged
 	at := time.UnixMilli(last.GetUnixMs())
-	if done := last.GetState() == jobstate.Finished || last.GetState() == jobstate.GaveUp; done && at.After(began.Add(time.Second)) {
+	if done := last.GetState() == jobstate.Finished || last.GetState() == jobstate.GaveUp; done && !last.Offered && at.After(began.Add(time.Second)) {
 		return turns.Done, at, nil
 	}
 	return fate, ended, nil
 }
 
-// amend waits up to limit for a store that fails. A second signal ends the wait.
-func (c *chain) amend(ctx context.Context, limit time.Duration, change func(*turns.State) error) (s turns.State, err error) {
-	r, began := c.runner, time.Now()
-	for {
-		err = reach.WithStore(ctx, r.Store, max(limit, timing.StoreRead), func(ctx context.Context, st store.Store) (err error) {
-			if err = setup.Check(ctx, st); err == nil { // a write would make a directory where the store is not mounted
-				s, err = turns.Amend(ctx, st, slurm.Cluster(), change)
-			}
+// amendTurns changes the store's word on the campaign's allocations. It waits up to limit for a store that fails. A second signal ends the wait.
+func amendTurns(ctx context.Context, r *runner, limit time.Duration, change func(*turns.State) error) (s turns.State, err error) {
+	for began := time.Now(); ; {
+		err = writeToStore(ctx, r.Store, max(limit, timing.StoreRead), func(ctx context.Context, st store.Store) (err error) {
+			s, err = turns.Amend(ctx, st, slurm.Cluster(), change)
 			return err
 		})
 		if !reach.IsOutage(err) || time.Since(began) > limit || len(r.signalsSoFar()) > 1 || !rpc.Sleep(ctx, waits.PostRetry) {

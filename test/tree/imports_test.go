@@ -21,7 +21,7 @@ var leaderLayers = strings.Fields("term fleet roles copies confirm runs tasks in
 const launch = "internal/launch/"
 
 // launchLayers are the same for the packages that start a job.
-var launchLayers = strings.Fields("waits facts supervisor process mpi slurm")
+var launchLayers = strings.Fields("waits facts ending supervisor process mpi slurm")
 
 // directories are all those under internal, in the same kind of order.
 var directories = strings.Fields("base store format control node launch adapt ops run lab")

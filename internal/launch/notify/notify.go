@@ -22,11 +22,11 @@ import (
 
 // The kinds of Event. Users' commands depend on them.
 const (
-	Finished    = "finished"
-	GaveUp      = "gave-up"
-	CannotStart = "cannot-start"
+	Finished    = ending.EventFinished
+	GaveUp      = ending.EventGaveUp
+	CannotStart = ending.EventCannotStart
 	Evicted     = "evicted"
-	Stalled     = "stalled"
+	Stalled     = ending.EventStalled
 )
 
 // Event is what the command reads on its standard input.

@@ -95,7 +95,7 @@ func (c *Chain) Predecessor() (allocation string, calls bool) {
 // Submit puts a successor in the queue, and returns its ID. A try that seems to fail may have worked, but one successor more does no harm.
 func (c *Chain) Submit(ctx context.Context, p Patience) (id string, err error) {
 	if c.own.Request.Options == nil {
-		if err := c.own.Request.askOptions(ctx, p, c.script); err != nil {
+		if err := c.own.Request.askOptions(ctx, p, c.script, c.self.first.exclusive); err != nil {
 			return "", err
 		}
 	}

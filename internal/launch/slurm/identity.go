@@ -49,6 +49,17 @@ func Identify(ctx context.Context, p Patience) (*Self, error) {
 	return &Self{first: job}, errors.Join(err, unread, os.Setenv(jobVariable, name))
 }
 
+// IsRequeued reports whether the job has had an allocation before this one.
+func (s *Self) IsRequeued() bool { return s != nil && s.first.restarts > 0 }
+
+// Paused returns for how long it was kept from starting since then. A requeue gives a job a new time of submission.
+func (s *Self) Paused() time.Duration {
+	if !s.IsRequeued() {
+		return 0
+	}
+	return time.Duration(s.first.eligibleAt-s.first.submittedAt) * time.Second
+}
+
 // Turn names this Slurm job for its start notes.
 func (a *Allocation) Turn() firststart.Turn {
 	if a == nil {

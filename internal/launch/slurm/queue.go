@@ -74,21 +74,15 @@ func (s standing) fate(restarts int) turns.Fate {
 	return turns.Alive
 }
 
-// EndedByPerson reports whether a signal that came at some time is known to be a person's wish that this job end, and when that was given.
-// It is not if Slurm has requeued or preempted the job, or its time is up.
-func EndedByPerson(ctx context.Context, p Patience, signals []os.Signal, signalled time.Time) (time.Time, bool) {
-	ctx, cancel := context.WithTimeout(ctx, p.Limit)
-	defer cancel()
-	var job standing
-	err := p.insist(ctx, func(ctx context.Context) (err error) {
-		job, err = askStanding(ctx)
-		return err
-	})
-	timedOut, inGrace := job.ending && !job.ended, job.preemptedAt > 0 && !job.ending
-	if job.ended && job.endsAt > 0 {
-		signalled = time.Unix(job.endsAt, 0)
+// IsQueued reports whether Slurm says that an allocation's job waits for another, or runs.
+func IsQueued(ctx context.Context, allocation string) bool {
+	id := JobOf(allocation)
+	if id == "" {
+		return false
 	}
-	return signalled, err == nil && !job.requeued && !timedOut && !inGrace && !job.preemptedAtOnce() && !job.areStray(signals)
+	listing, _ := command(ctx, "scontrol", "--local", "show", "job", id)
+	job, _ := standingIn(listing, id)
+	return job.state == "PENDING" || job.running
 }
 
 // Waiting returns those of some jobs that are in the queue, or are on their way in or out of it.
@@ -141,18 +135,23 @@ func (c *Chain) Welcome(ctx context.Context, ids []string) {
 // leastDeferral is more than the pause that Slurm makes by default before it starts a requeued job.
 const leastDeferral = 3 * time.Minute
 
-// Defer keeps this job, which has been requeued, from starting for a while, and from the holder's nodes if it has had some of those.
-// Slurm is about to kill this process, so it is tried only briefly.
+// Postpone keeps this job, which has been requeued, from starting for a while.
+func Postpone(ctx context.Context, while time.Duration) {
+	if while > leastDeferral {
+		updateRequeued(ctx, fmt.Sprint("StartTime=now+", int(while.Seconds())))
+	}
+}
+
+// Defer is Postpone, and also keeps it from the holder's nodes if it has had some of those.
 func (c *Chain) Defer(ctx context.Context, while time.Duration, holder turns.Member) {
+	if Postpone(ctx, while); c.Newcomer().Shares(holder) {
+		updateRequeued(ctx, "ExcNodeList="+strings.Trim(topology.Fold(c.self.first.excluded)+","+holder.Nodes, ","))
+	}
+}
+
+// updateRequeued tries only briefly, since Slurm is about to kill this process.
+func updateRequeued(ctx context.Context, change string) {
 	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
 	defer cancel()
-	update := func(change string) {
-		_, _ = Patience{Limit: waits.RetryEvery}.output(ctx, "scontrol", "update", "JobId="+jobID(), change) // it only saves starts
-	}
-	if while > leastDeferral {
-		update(fmt.Sprint("StartTime=now+", int(while.Seconds())))
-	}
-	if c.Newcomer().Shares(holder) {
-		update("ExcNodeList=" + strings.Trim(topology.Fold(c.self.first.excluded)+","+holder.Nodes, ","))
-	}
+	_, _ = Patience{Limit: waits.RetryEvery}.output(ctx, "scontrol", "update", "JobId="+jobID(), change) // it only saves starts
 }

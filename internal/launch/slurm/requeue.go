@@ -24,7 +24,7 @@ func requeueWith(ctx context.Context, granted int64, p Patience) error {
 		job, err := askStanding(ctx)
 		if err != nil || job.requeued {
 			return err
-		} else if job.cancelled(granted) {
+		} else if job.word(granted) == ending.Cancelled {
 			return final{ErrCancelled}
 		}
 		if err = requeue(ctx); err != nil && !isAway(err) {

@@ -45,7 +45,7 @@ func requestOfArgs(command string) request {
 
 var timeDirective = regexp.MustCompile(`(?m)^#SBATCH\s(?:[^#\n]*\s)?(?:-t|--time[=\s])`)
 
-func (r *request) askOptions(ctx context.Context, p Patience, script string) error {
+func (r *request) askOptions(ctx context.Context, p Patience, script, exclusive string) error {
 	names := slices.Clone(otherFields)
 	for _, o := range shownOptions {
 		names = append(names, o[0])
@@ -70,6 +70,7 @@ func (r *request) askOptions(ctx context.Context, p Patience, script string) err
 	} else if timeDirective.MatchString(script) {
 		delete(shown, "TimeLimit")
 	}
+	shown["Exclusive"] = exclusive // from scontrol, since an older squeue refuses the name
 	asked := requestFrom(shown, os.Getenv)
 	r.Options, r.Exclude = asked.Options, asked.Exclude
 	return nil
@@ -113,7 +114,13 @@ func requestFrom(shown map[string]string, getenv func(string) string) request {
 	} else {
 		add("core-spec", shown["CoreSpec"])
 	}
-	if flag := map[string]string{"NO": "--exclusive", "USER": "--exclusive=user", "MCS": "--exclusive=mcs", "YES": "--oversubscribe"}[shown["OverSubscribe"]]; flag != "" {
+	// Since Slurm 26.05, OverSubscribe is NO for an ordinary job too.
+	sharing := map[string]string{"NO": "--exclusive", "USER": "--exclusive=user", "MCS": "--exclusive=mcs", "TOPO": "--exclusive=topo", "YES": "--oversubscribe"}
+	flag := sharing[shown["OverSubscribe"]]
+	if exclusive := shown["Exclusive"]; exclusive != "" && flag != "--oversubscribe" {
+		flag = map[string]string{"NODE": "--exclusive", "USER": "--exclusive=user", "MCS": "--exclusive=mcs", "TOPO": "--exclusive=topo"}[exclusive]
+	}
+	if flag != "" {
 		r.Options = append(r.Options, flag)
 	}
 	if shown["Contiguous"] == "1" {

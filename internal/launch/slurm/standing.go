@@ -29,6 +29,8 @@ type standing struct {
 
 	preemptedAt, endsAt    int64 // in Unix seconds, and 0 if Slurm gives none
 	submittedAt, startedAt int64
+	eligibleAt int64
+	exclusive string // empty before Slurm 26.05
 	command                string // the script's path, and on older releases its arguments
 	reservation            string
 	excluded               []string
@@ -99,7 +101,7 @@ func standingOf(job map[string]string) standing {
 	}
 	return standing{
 		state: job["JobState"], reason: job["Reason"], reservation: strings.TrimPrefix(job["Reservation"], "(null)"), excluded: excluded,
-		submittedAt: unixOf(job["SubmitTime"]), startedAt: unixOf(job["StartTime"]),
+		submittedAt: unixOf(job["SubmitTime"]), startedAt: unixOf(job["StartTime"]), eligibleAt: unixOf(job["EligibleTime"]), exclusive: job["Exclusive"],
 		listed: true, restarts: restarts, requeued: restarts > envInt("SLURM_RESTART_COUNT"),
 		running: job["JobState"] == "RUNNING", ending: ending, ended: ending && job["Reason"] != "TimeLimit",
 		failed:  ending && scriptDied.MatchString(job["Reason"]),
@@ -114,39 +116,41 @@ func unixOf(text string) int64 {
 	return unix
 }
 
-// cancelled reports whether a person has ended the job. A site may have a preempted one cancelled too, at the end that it was granted.
-func (s standing) cancelled(granted int64) bool {
-	bySite := s.preemptedAt > 0 && granted > 0 && s.endsAt >= granted || s.preemptedAtOnce()
-	return s.ended && !s.failed && !bySite
+// word is what an ending goes by. Slurm marks a job as ending before it signals it for a cancel, and has no reason of its own for one.
+// A site may have a preempted job cancelled too, at once or at the end that it was granted.
+func (s standing) word(granted int64) ending.Standing {
+	switch {
+	case !s.listed:
+		return ending.Unknown
+	case s.requeued:
+		return ending.Requeued
+	case s.state == "TIMEOUT" || s.ending && s.reason == "TimeLimit":
+		return ending.TimeLimit
+	case s.state == "NODE_FAIL" || s.ending && s.reason == "NodeDown":
+		return ending.NodeFailed
+	case s.failed:
+		return ending.ScriptFailed
+	case s.preemptedAt > 0 && (!s.ending || s.endsAt <= s.preemptedAt || granted > 0 && s.endsAt >= granted):
+		return ending.Preempted
+	case s.ending:
+		return ending.Cancelled
+	}
+	return ending.Running
 }
 
-func (s standing) preemptedAtOnce() bool {
-	return s.ending && s.preemptedAt > 0 && s.endsAt <= s.preemptedAt
-}
-
-// WasPreemptedAtOnce reports whether a preemption with no grace time is ending the job. Its signals are those of a scancel.
-func WasPreemptedAtOnce(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
-	defer cancel()
-	job, _ := askStanding(ctx) // the drain cannot wait for an answer
-	return job.preemptedAtOnce()
-}
-
-// areStray reports whether the signals that ask for a stop are a daemon's, or a node's shutdown. Slurm marks a job as ending before it signals it for a cancel.
-func (s standing) areStray(signals []os.Signal) bool {
-	return s.running && !slices.ContainsFunc(signals, func(signal os.Signal) bool { return signal != syscall.SIGTERM && !supervisor.WarnsOfLimit(signal) })
-}
-
-// AreStray reports whether Slurm shows that.
-func AreStray(ctx context.Context, p Patience, signals []os.Signal) bool {
+// Standing asks how this job stands, and when it was cancelled, if it was. A nil allocation has not learned of its time limit.
+func (a *Allocation) Standing(ctx context.Context, p Patience) (word ending.Standing, cancelled time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, p.Limit)
 	defer cancel()
 	var job standing
-	_ = p.insist(ctx, func(ctx context.Context) (err error) { // with no answer, it is not known to run
+	_ = p.insist(ctx, func(ctx context.Context) (err error) { // with no answer, it is not known
 		job, err = askStanding(ctx)
 		return err
 	})
-	return job.areStray(signals)
+	if word = job.word(a.Tracker().grantedEnd()); word == ending.Cancelled && job.endsAt > 0 {
+		cancelled = time.Unix(job.endsAt, 0)
+	}
+	return word, cancelled
 }
 
 // WasRequeued reports whether Slurm says that the job has gone on to another allocation.

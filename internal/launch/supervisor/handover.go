@@ -23,7 +23,6 @@ type custody struct {
 	refusal  string    // the leader's, of the last offer
 	offered  bool      // it gave the job away, and did not lose it
 	moved    bool      // the other has been seen to have it
-	halted   bool      // and the user has halted it there
 	resumed  bool      // a launch here has restored or saved
 	inMemory bool      // when the job was last here, only the agents' memory had a saved checkpoint
 	failed   bool      // an earlier hand-over did
@@ -99,7 +98,7 @@ func (s *supervisor) passOn() bool {
 	if s.result.forHeir { // the stop may have gained another reason since
 		s.result = s.stop.result()
 	}
-	goesOn := s.result.Outcome == Stopped && s.result.Requeue && (!s.custody.failed || s.stop.forHeir)
+	goesOn := s.result.wantsAnother() && (!s.custody.failed || s.stop.forHeir)
 	if wantsKeepers(s) && (!goesOn || s.heir() == "") {
 		return awaitKeepers(s)
 	} else if !goesOn {
@@ -139,7 +138,7 @@ func (c *custody) couldGiveBack(r Result, st *pb.Status) bool {
 // giveBack needs the word of the leader, which lets only one side of a hand-over leave without a drain.
 func (s *supervisor) giveBack() {
 	if h := s.Status.GetHandover(); s.custody.couldGiveBack(s.result, s.Status) && h.GivenBack {
-		s.result.Elsewhere = true
+		s.result.Place = ending.WithHolder
 		s.result.Reason += ". The job goes back to " + facts.List(h.Donors)
 	}
 }
@@ -147,6 +146,7 @@ func (s *supervisor) giveBack() {
 // followCustody reports whether the job is in other hands. Nothing else may then heed the status, which is of other nodes.
 func (s *supervisor) followCustody() bool {
 	c, own := &s.custody, s.layout.Allocation
+	s.stop.halt.Hear(s.Status, facts.HeldBy(s.Status, own))
 	if s.Status != nil || s.Asleep > 0 {
 		c.heard = s.Now
 	}
@@ -162,7 +162,6 @@ func (s *supervisor) followCustody() bool {
 		if c.inMemory = facts.OnlyInMemory(s.Status); c.resumed {
 			c.begun = cmp.Or(c.begun, s.Now)
 		}
-		s.stop.earlierHalt = new(int64) // its own agents can have had no halt that was meant for another
 	}
 	return s.phase == away
 }
@@ -172,10 +171,13 @@ func (s *supervisor) followCustody() bool {
 func (s *supervisor) lend() {
 	c, own := &s.custody, s.layout.Allocation
 	leave := func(r Result) {
-		if r.Outcome = Stopped; c.withKeepers() && r.Heir != "" {
-			r = c.parting.halted(c.halted)
+		if r.Outcome = Stopped; r.Heir == "" {
+			r.Place = ending.Offered
+		} else if r.Place = ending.WithHeir; c.withKeepers() {
+			r = *c.parting
+			r.Place = ending.WithKeepers
 		}
-		r.Launches, r.Ousted, r.Elsewhere = s.launches, true, true
+		r.Launches = s.launches
 		s.out.Result = &r
 	}
 	theirs := s.Status != nil && !facts.HeldBy(s.Status, own)
@@ -187,7 +189,6 @@ func (s *supervisor) lend() {
 		}
 		s.say("hand-over", "%s has the job; these nodes stay until %s", c.to, until)
 	}
-	c.halted = c.halted || theirs && s.Status.HaltUnixMs != 0
 	if s.HandedOver != nil {
 		c.refusal = s.HandedOver.Failure
 	}
@@ -200,13 +201,12 @@ func (s *supervisor) lend() {
 	}
 	switch {
 	case missed && !pressed && s.Now.Sub(c.missed) < waits.JoinWait: // its agents are about to be donors again
-	case theirs && c.halted && !facts.Donates(s.Status, own):
+	case theirs && s.stop.halt.Heard() && !facts.Donates(s.Status, own):
 		leave(Result{Heir: c.to, Reason: "the job has ended or was halted in " + c.to})
 	case theirs && (!facts.Donates(s.Status, own) || pressed && s.Status.Handover.Secured && s.Status.Handover.Nodes == 0):
 		leave(Result{Heir: c.to, Reason: "the job goes on in " + c.to})
 	case s.Status == nil && s.Now.Sub(c.heard) > s.NodeWait && !c.inMemory:
-		leave(Result{Requeue: len(s.Signals) == 0 || WarnsOfLimit(s.Signals[0]),
-			Reason: fmt.Sprintf("no leader has answered for %v since the job was offered to %s", s.NodeWait, c.to)})
+		leave(stoppedBy(ending.Outage, "no leader has answered for %v since the job was offered to %s", s.NodeWait, c.to))
 	case s.Status == nil || theirs:
 		s.since = s.Now
 		if s.recall(); theirs && pressed {
@@ -249,13 +249,13 @@ func (s *supervisor) takeBack(why string) {
 	parting, ended := s.custody.parting, s.custody.withKeepers() && !s.stop.forHeir
 	s.custody.failed, s.custody.to, s.custody.parting = true, "", nil
 	if ended {
-		result := parting.halted(s.custody.halted)
+		result := *parting
 		result.Keepers, result.Forsaken, s.out.Result = "", parting.Keepers, &result
 		return
 	}
 	s.stop.callOff()
-	if s.custody.halted {
-		s.stop.reason, s.stop.requeue = haltReason, false
+	if s.stop.halt.Heard() {
+		s.stop.reason, s.stop.cause = HaltReason, ending.Halt
 	}
 	s.before, s.clean = s.last, false // so that the last run, which was told to stop, no longer counts
 	s.enter(placing)

@@ -103,7 +103,7 @@ func prepareForKeepers(s *supervisor) {
 	}
 	// A stop can come with no notice, as by a signal, or if a drain turns out to take longer.
 	ahead := cmp.Or(s.KeepersAhead, waits.KeepersAhead(stop.margin()))
-	near, here := stop.reason == "" && stop.due(s.Now.Add(ahead), s.pulse.longest), stop.requeue && !stop.isProvisional()
+	near, here := stop.reason == "" && stop.due(s.Now.Add(ahead), s.pulse.longest), stop.reason != "" && stop.result().wantsAnother() && !stop.isProvisional()
 	if near || here { // a drain may be found to take longer still by the time that they start
 		stop.keepers.awaited, s.out.CallKeepers = s.Now.Add(ahead), stop.deadline.Sub(s.Now)+2*stop.lastDrain()+stop.margin()
 	}
@@ -129,7 +129,7 @@ func urgeDrain(s *supervisor) {
 }
 
 // goesToKeepers reports whether a job that has ended is to go on in another allocation, for which keepers are meant.
-func goesToKeepers(s *supervisor) bool { return s.result.Outcome == Stopped && s.result.Requeue }
+func goesToKeepers(s *supervisor) bool { return s.result.wantsAnother() }
 
 // wantsKeepers reports whether a job that has ended has a use for them. Any job has, whose last drain would not fit.
 func wantsKeepers(s *supervisor) bool {
@@ -162,16 +162,15 @@ func keepersCanHaveIt(s *supervisor) bool {
 	return s.canGo() && facts.ReadyKeepers(s.Status) != nil && !s.unclosed(s.run())
 }
 
-// leaveToKeepers offers them a job whose result is known, and reports whether it has. Success needs a durable checkpoint,
-// so a job that has finished counts as stopped, and its next run finds that nothing is left to do.
+// leaveToKeepers offers them a job whose result is known, and reports whether it has.
+// The next run of one that has finished finds that nothing is left to do.
 func leaveToKeepers(s *supervisor) bool {
 	if !wantsKeepers(s) || !keepersCanHaveIt(s) {
 		return false
 	}
 	parting := s.result
 	if parting.Outcome == Finished || parting.Undecided {
-		parting.Outcome, parting.Requeue, parting.Undecided = Stopped, true, false
-		parting.Reason += ", with no time left to drain its last checkpoint"
+		parting.LeaveUndrained(", with no time left to drain its last checkpoint")
 	}
 	parting.Keepers = s.stop.keepers.allocation
 	s.custody.parting = &parting

@@ -84,7 +84,7 @@ func earlier(a, b time.Time) time.Time {
 func keep(s *supervisor) {
 	k, st := &s.keeper, s.Status
 	leave := func(outcome Outcome, why string) {
-		s.out.Result = &Result{Outcome: outcome, Reason: why, Halted: s.stop.reason == haltReason}
+		s.out.Result = &Result{Outcome: outcome, Cause: s.stop.cause, Reason: why}
 	}
 	if s.custody.failed {
 		s.custody.failed, k.refused = false, s.Now
@@ -97,7 +97,7 @@ func keep(s *supervisor) {
 	}
 	storeFails := facts.StoreIsDown(st) || st.GetStoreError() != ""
 	switch heir := s.heir(); {
-	case heir != "" && s.stop.reason != haltReason && (s.stop.reason == "" || !drained):
+	case heir != "" && s.stop.cause != ending.Halt && (s.stop.reason == "" || !drained):
 		if s.Now.Sub(k.refused) > waits.RetryEvery {
 			s.offerTo(heir)
 		}

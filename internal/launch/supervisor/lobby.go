@@ -59,7 +59,7 @@ type Lobby struct {
 	shape   Shape
 	chained bool   // the allocation that has the job has submitted this one
 	from    string // that allocation, once it is known
-	halt    *int64 // in its first status
+	halt facts.Halt // given to that allocation
 
 	mostUp                  int
 	fromKeepers             bool      // the job was last seen with some
@@ -97,7 +97,7 @@ func (l *Lobby) Decide(g Glimpse) (e Entry) {
 	over := func(end time.Time) bool { return !end.IsZero() && g.Now.After(end) }
 	ours := facts.HeldBy(g.Status, l.shape.Allocation)
 	if !ours && l.config.Keeping == nil && facts.WithKeepers(g.Status) && l.from != g.Status.Allocation { // they have it for whoever comes
-		l.from, l.halt, l.chained, l.hopeful = g.Status.Allocation, nil, false, g.Now
+		l.from, l.halt, l.chained, l.hopeful = g.Status.Allocation, facts.Halt{}, false, g.Now
 	}
 	l.fromKeepers = l.fromKeepers || !ours && facts.WithKeepers(g.Status)
 	switch {
@@ -106,9 +106,9 @@ func (l *Lobby) Decide(g Glimpse) (e Entry) {
 	case ours && (l.Doubts(g.Status) == "" || l.config.Keeping != nil): // keepers launch nothing, so no doubt holds them back
 		return Entry{Enter: true} // even after a signal, since there may be checkpoints to drain
 	case len(g.Signals) > 0:
-		return stopped("got a signal (%v) before the job was handed over", g.Signals[0])
+		return l.stop(g.Status, ending.CauseOf(g.Signals[0]), "got a signal (%v) before the job was handed over", g.Signals[0])
 	case over(l.config.Deadline) || over(g.AllocationEnd):
-		return stopped("the deadline passed before the job was handed over")
+		return l.stop(g.Status, ending.Time, "the deadline passed before the job was handed over")
 	case l.config.Keeping != nil:
 		e = l.standBy(g)
 	case l.Doubts(g.Status) != "":
@@ -124,18 +124,34 @@ func (l *Lobby) Decide(g Glimpse) (e Entry) {
 
 // giveUp says which side the wait was for.
 func (l *Lobby) giveUp(status *pb.Status, waited time.Duration) Entry {
-	if up, all := len(facts.Waiting(status, l.shape.Allocation)), len(l.shape.Names); facts.HeldBy(status, l.from) && up < all-l.config.Spares {
-		return stopped("after %v, only %d of these %d nodes' agents have reached %s, so the job stays there", waited, up, all, l.from)
+	if up, all := len(facts.Waiting(status, l.shape.Allocation)), len(l.shape.Names); facts.HeldBy(status, l.from) && up < l.leastNodes() {
+		return l.stop(status, ending.Nodes, "after %v, only %d of these %d nodes' agents have reached %s, so the job stays there", waited, up, all, l.from)
 	}
 	if l.fromKeepers && status == nil {
-		return stopped("waited %v for the keepers of %s, which do not answer, and may have checkpoints that the store lacks; to go on without those, end that job, and run again", waited, l.from)
+		return l.stop(status, ending.Outage, "waited %v for the keepers of %s, which do not answer, and may have checkpoints that the store lacks; to go on without those, end that job, and run again", waited, l.from)
 	}
-	return stopped("waited %v for %s to hand the job over. Its model may still run; once you know that it has ended, run again without --take-over",
+	return l.stop(status, ending.Outage, "waited %v for %s to hand the job over. Its model may still run; once you know that it has ended, run again without --take-over",
 		waited, cmp.Or(l.from, "another allocation"))
 }
 
-func stopped(format string, args ...any) Entry {
-	return Entry{Result: &Result{Outcome: Stopped, Reason: fmt.Sprintf(format, args...)}}
+// stop ends the wait. The job goes on with its holder only if that has just answered, and runs the model.
+func (l *Lobby) stop(status *pb.Status, cause ending.Cause, format string, args ...any) Entry {
+	result := stoppedBy(cause, format, args...)
+	if status != nil && !facts.HeldBy(status, l.shape.Allocation) && !facts.WithKeepers(status) {
+		result.Place = ending.WithHolder
+	}
+	return Entry{Result: &result}
+}
+
+// leastNodes is how many must wait before the job is asked for. A holder that runs the model is not to give it up for a smaller size.
+// Keepers run none, so this allocation then does as it would with no keepers: it takes the size that fits, or waits for its nodes.
+func (l *Lobby) leastNodes() int {
+	if l.config.Keeping != nil { // the leader says whether they are enough
+		return 1
+	} else if all := len(l.shape.Names); l.fromKeepers && len(l.config.Sizes) > 0 {
+		return min(all-l.config.Spares, all/2+1) // fewer could not serve
+	}
+	return len(l.shape.Names) - l.config.Spares
 }
 
 // ask claims the job from the allocation that has it, once enough nodes wait to run it.
@@ -145,13 +161,13 @@ func (l *Lobby) ask(g Glimpse) (e Entry) {
 	case st.Allocation == "":
 		return Entry{Err: errcode.New(errcode.Denied, "the store's agents were not started by `kedge run`, so nobody can hand their job over; stop them first")}
 	case l.from != "" && l.from != st.Allocation:
-		return Entry{Err: errcode.New(errcode.Denied, "%s has taken the job over from %s first", st.Allocation, l.from)}
+		return Entry{Result: &Result{Place: ending.WithHolder}, Err: errcode.New(errcode.Denied, "%s has taken the job over from %s first", st.Allocation, l.from)}
 	case len(shared) > 0:
 		return Entry{Err: errcode.New(errcode.Invalid, "--take-over needs other nodes than the job has, and it has %s still; leave those out, or stop it first with `kedge halt`", facts.List(shared))}
-	case l.halt == nil:
-		l.from, l.halt = st.Allocation, new(st.HaltUnixMs)
-	case st.HaltUnixMs != 0 && st.HaltUnixMs != *l.halt && l.config.Keeping == nil: // keepers may still be needed
-		return stopped(haltReason)
+	}
+	l.from = st.Allocation
+	if l.halt.Hear(st, false); l.halt.Heard() && l.config.Keeping == nil { // keepers may still be needed
+		return l.stop(st, ending.Halt, HaltReason)
 	}
 	// It waits for its job's last checkpoint, or is in its last drain.
 	if connected := st.Run.GetConnected() > 0; connected && st.Run.Stop || !connected && st.Drain.GetId() != 0 && st.Drain.StillMs < waits.StillLimit.Milliseconds() {
@@ -161,10 +177,7 @@ func (l *Lobby) ask(g Glimpse) (e Entry) {
 	if up > l.mostUp {
 		l.mostUp, l.joined, l.hopeful = up, g.Now, g.Now
 	}
-	all, least := len(l.shape.Names), len(l.shape.Names)-l.config.Spares
-	if l.config.Keeping != nil { // the leader says whether they are enough
-		least = 1
-	}
+	all, least := len(l.shape.Names), l.leastNodes()
 	if enough := up >= all || up >= least && (l.stoodBy || g.Now.Sub(l.joined) > waits.JoinWait); !enough || g.Now.Sub(l.asked) < waits.LookEvery {
 		return e
 	}
@@ -185,13 +198,13 @@ func (l *Lobby) mourn(g Glimpse, ours bool) Entry {
 	ended := g.Fate > Alive || ours && g.Word != NoWord || ousted && g.Fate == Unscheduled
 	switch {
 	case g.Word == SaidFinished:
-		return stopped("the job finished in %s, so there was nothing to take over", l.from)
+		return l.stop(nil, ending.Dismissal, "the job finished in %s, so there was nothing to take over", l.from)
 	case ousted && g.Status.Handover.GetNodes() > 0: // its `kedge run` has started them again, and has seen that the job is here
 		return Entry{Enter: true}
 	case !ended:
 		return Entry{}
 	case l.chained && (g.Fate != Died || g.Word != NoWord):
-		return stopped("%s has ended without handing the job over, and its chain does not go on here", l.from)
+		return l.stop(nil, ending.Dismissal, "%s has ended without handing the job over, and its chain does not go on here", l.from)
 	}
 	return Entry{Enter: ours, Afresh: !ours, Events: []Event{{Kind: "hand-over", Text: l.from + " has ended without handing the job over"}}}
 }

@@ -34,28 +34,20 @@ func (s *supervisor) settle() {
 	case s.stop.advised && !s.Watched, len(s.Signals) > 0: // either may be heard of only after the exit
 		s.result = s.stop.result()
 	case s.signalled.any:
-		s.result = Result{Outcome: Stopped, Reason: signalledReason(s.layout.Scripted), Requeue: s.stop.reason == "" || s.stop.requeue}
+		s.result = stoppedBy(s.stop.cause, "%s", signalledReason(s.layout.Scripted))
 	case s.stop.cutShort && !s.evidence().witnessed(): // Slurm has signalled the ranks together with the agents
-		s.result = Result{Outcome: Stopped, Reason: "the job left as it was preempted", Requeue: true}
+		s.result = stoppedBy(ending.Preemption, "the job left as it was preempted")
 	default:
 		s.doubtFinish()
 	}
 	if s.launchAgain() || s.passOn() {
 		return
 	}
-	s.result.Launches, s.result.began = s.launches, facts.Newest(s.first)
-	s.result.earlierHalt, s.result.earlierHalts = s.stop.earlierHalt, s.stop.earlierHalts
-	s.result.advanced = s.launches > 0 && facts.Advanced(s.first, s.last)
-	s.giveBack()
-	// An allocation too short to get anywhere would be requeued for ever.
-	if s.result.Requeue && !s.result.Starved && !s.stop.cutShort && !s.lackedStore && s.Status != nil && !s.result.advanced {
-		s.result.Requeue, s.result.barren = false, "; it saved no checkpoint"
-		if s.launches > 0 && facts.Newest(s.Status).GetId() > s.result.began.GetId() {
-			s.result.barren += " of a later step"
-		}
-		s.result.barren += cmp.Or(skips(run), ", so it needs a longer allocation")
-		s.result.Reason += s.result.barren
+	s.result.Launches, s.result.Hindered = s.launches, s.lackedStore || s.Status == nil
+	if s.stop.cutShort && s.result.wantsAnother() && s.result.Cause != ending.Nodes {
+		s.result.Cause = ending.Preemption
 	}
+	s.giveBack()
 	for _, m := range s.last.GetMissedPins() {
 		s.result.missed = append(s.result.missed, m.Step)
 	}
@@ -151,7 +143,7 @@ func (s *supervisor) doubtFinish() {
 		s.result.last = s.Reached
 	case call == nil:
 	case call.Outcome == nil && s.outOfTime():
-		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0, but its last checkpoint was not saved by the deadline", Requeue: true, Undecided: true}
+		s.result = Result{Outcome: Stopped, Cause: ending.Time, Reason: "the job exited with status 0, but its last checkpoint was not saved by the deadline", Undecided: true}
 	case call.Outcome == nil:
 		giveUp("its last checkpoint is not saved yet; `kedge status` says why")
 		s.result.Undecided = true
@@ -163,13 +155,6 @@ func (s *supervisor) doubtFinish() {
 	default:
 		s.result.last = call.Outcome
 	}
-}
-
-func skips(run *pb.RunStatus) string {
-	if run.GetSkipped() == 0 {
-		return ""
-	}
-	return ", as each was skipped: " + run.SkipDetail
 }
 
 // noteEnd remembers whether the job would be unfinished if the launch ended now. One that has not resumed it changes nothing.
@@ -198,6 +183,6 @@ func (s *supervisor) Reconsider(r *Result, status *pb.Status) {
 	}
 	s.Status, s.last, s.result = status, status, finished
 	if s.doubtFinish(); s.result.Outcome == Finished {
-		r.Outcome, r.Reason, r.last, r.Requeue, r.Undecided = Finished, finished.Reason, s.result.last, false, false
+		r.Outcome, r.Reason, r.last, r.Undecided = Finished, finished.Reason, s.result.last, false
 	}
 }

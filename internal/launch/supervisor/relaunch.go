@@ -32,7 +32,7 @@ func (r *relaunchRequests) take(status *pb.Status) string {
 func (s *stopper) stopForRelaunch(now time.Time, run *pb.RunStatus, why string, out *Decision) {
 	if s.reason == "" {
 		s.begin(now, run)
-		s.reason, s.requeue, s.again = why, false, true
+		s.reason, s.again = why, true
 		out.say("halt", "stopping the job, to launch it again: %s", why)
 	}
 }

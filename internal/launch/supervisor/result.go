@@ -11,41 +11,45 @@ import (
 	"halyard.example/kedge/internal/launch/facts"
 )
 
-// Outcome is how a job ended. Its value is the exit status of `kedge run`.
-type Outcome int
+// Outcome is how a job ended.
+type Outcome = ending.Outcome
 
 const (
-	Finished Outcome = 0
-	GaveUp   Outcome = 70 // EX_SOFTWARE: the same command would fail again
-	Stopped  Outcome = 75 // EX_TEMPFAIL: the same command resumes the job
+	Finished = ending.Finished
+	GaveUp   = ending.GaveUp
+	Stopped  = ending.Stopped
 )
 
-// Result is the end of a job.
+// Result is what has become of a job in this allocation. Package ending says what follows from it.
 type Result struct {
-	Outcome      Outcome
-	Reason       string
-	Launches     int
-	Durable      *pb.CheckpointInfo // the newest checkpoint; nil if the job has none
-	Requeue      bool               // another allocation would help, and nobody asked for a stop
-	Halted       bool               // by the user
-	Starved      bool               // it ran out of nodes
-	Ousted       bool               // another supervisor has the job now
-	Elsewhere    bool               // another allocation's nodes have its checkpoints, so this one has nothing to drain
-	Heir         string             // the allocation that has taken it over
-	Keepers      string             // or the one that keeps its checkpoints, and runs no model
-	Forsaken     string             // keepers from which it has had to take them back
-	Left         *pb.Left           // a checkpoint newer than Durable, which stays on the nodes' disks
-	Undecided    bool               // it has finished, if its last checkpoint is saved during the drain
-	earlierHalt  *int64             // as in stopper
-	earlierHalts *uint64            // likewise
-	forHeir      bool               // it stopped only for a hand-over
-	again        bool               // or for a relaunch
-	last         *pb.Outcome        // of the job's last checkpoint call, if that was saved
-	lastKept     bool               // that checkpoint is durable, though the job was taken back from it
-	missed       []int64            // the steps of pins that were skipped
-	barren       string             // the part of Reason that says why it is not requeued
-	advanced     bool               // it has saved a later step
-	began        *pb.CheckpointInfo // the newest checkpoint at the first launch
+	Outcome   Outcome
+	Cause     ending.Cause // of a stop
+	Place     ending.Place
+	Reason    string
+	Launches  int
+	Durable   *pb.CheckpointInfo // the newest checkpoint; nil if the job has none
+	Heir      string             // the allocation that has taken it over
+	Keepers   string             // or the one that keeps its checkpoints, and runs no model
+	Forsaken  string             // keepers from which it has had to take them back
+	Left      *pb.Left           // a checkpoint newer than Durable, which stays on the nodes' disks
+	Undecided bool               // it has finished, if its last checkpoint is saved during the drain
+	Undrained error // why the last drain was left, at the deadline or since it stood still
+	Hindered  bool               // the store or the leader was away, when it would have restored or saved
+	forHeir   bool               // it stopped only for a hand-over
+	again     bool               // or for a relaunch
+	last      *pb.Outcome        // of the job's last checkpoint call, if that was saved
+	lastKept  bool               // that checkpoint is durable, though the job was taken back from it
+	missed    []int64            // the steps of pins that were skipped
+}
+
+// stoppedBy returns a stop.
+func stoppedBy(cause ending.Cause, format string, args ...any) Result {
+	return Result{Outcome: Stopped, Cause: cause, Reason: fmt.Sprintf(format, args...)}
+}
+
+// wantsAnother reports whether the job has stopped for a reason that another allocation may not have.
+func (r Result) wantsAnother() bool {
+	return r.Outcome == Stopped && r.Cause != ending.Halt && r.Cause != ending.Signal
 }
 
 // String is a line for the job's log.
@@ -76,51 +80,12 @@ type Event struct {
 	Nodes []string // of a launch, in rank order, or those that are evicted, blamed or cleared
 }
 
-// IsBarren reports whether the allocation has run out of time with no later step saved.
-func (r Result) IsBarren() bool { return r.barren != "" }
-
-// HeedStraySignal takes in that nobody has asked for the stop. It then counts as one for time.
-func (r *Result) HeedStraySignal() {
-	if r.Requeue = r.advanced; !r.advanced {
-		r.barren = "; it saved no later step"
-		r.Reason += r.barren
+// LeaveUndrained takes in that the last drain is not going to end. Success needs a durable checkpoint, so a job that has finished counts as stopped.
+func (r *Result) LeaveUndrained(why string) {
+	if r.Outcome == Finished || r.Undecided {
+		r.Outcome, r.Cause, r.Undecided = Stopped, ending.Time, false
 	}
-}
-
-// CreditLastSave takes back that an allocation saved nothing, if its save ended during the last drain.
-func (r *Result) CreditLastSave() {
-	isLater := func(id uint64, step int64) bool {
-		return id > r.began.GetId() && (r.began == nil || step != r.began.Step)
-	}
-	if r.barren != "" && r.Launches > 0 && (isLater(r.Durable.GetId(), r.Durable.GetStep()) || isLater(r.Left.GetId(), r.Left.GetStep())) {
-		r.Reason, r.barren, r.Requeue = strings.Replace(r.Reason, r.barren, "", 1), "", true
-	}
-}
-
-// HeedHalt calls off the requeue of a job that the user has halted, even while it was stopping for another reason.
-// It takes a status's HaltUnixMs, which ends with the epoch, and its Halts, which the store may have missed.
-func (r *Result) HeedHalt(unixMs int64, count uint64) {
-	newer := unixMs != 0 && r.earlierHalt != nil && unixMs != *r.earlierHalt
-	more := r.earlierHalts != nil && count > *r.earlierHalts
-	*r = r.halted(newer || more)
-}
-
-// halted returns the result of a job that has stopped, and that the user may have halted since.
-func (r Result) halted(is bool) Result {
-	if is && r.Requeue {
-		r.Requeue, r.Halted, r.Reason = false, true, r.Reason+", and then "+haltReason
-	}
-	return r
-}
-
-// LeaveUndrained takes in that the deadline has ended the wait for the last drain. A job that
-// has got nothing into the store is not requeued, since it would redo the same work for ever.
-func (r *Result) LeaveUndrained(why error, last *pb.Status) {
-	complete := r.Outcome == Finished || r.Undecided
-	if r.Requeue = (r.Requeue || complete) && facts.NewestDurable(last).GetId() > r.began.GetId(); complete {
-		r.Outcome = Stopped
-	}
-	r.Reason += ", but " + why.Error()
+	r.Reason += why
 }
 
 // Confirm judges a finished job by the status after its last drain. It returns what the log has yet to say of missed pins.

@@ -17,7 +17,8 @@ import (
 // called after all its ranks had the advice. It may have decided on one before, and one may be its last.
 const ignoredSaves = 3
 
-const haltReason = "asked by `kedge halt`"
+// HaltReason is that of a stop for a halt.
+const HaltReason = "asked by `kedge halt`"
 
 // stopper decides when a job is advised to stop, and when it is made to.
 type stopper struct {
@@ -27,8 +28,7 @@ type stopper struct {
 	watched        bool // the job hears no advice, and is ended after its next set
 	sameNodes      bool // its last checkpoint may stay on the nodes' disks
 
-	earlierHalt   *int64     // in the first status, and so meant for another supervisor
-	earlierHalts  *uint64    // likewise
+	halt facts.Halt
 	allocationEnd *time.Time // as last seen
 	cutShort      bool       // that has moved earlier, as by a preemption
 
@@ -45,7 +45,7 @@ type stopper struct {
 	keeping bool    // this allocation is such a one, and drains all the time
 
 	reason  string // empty until a stop is due
-	requeue bool
+	cause ending.Cause
 	forHeir bool // it has no other reason
 	again   bool // likewise, but it is to be launched again here
 	advised bool // the job may have seen the advice
@@ -67,14 +67,7 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 			s.onDisks = facts.SavesOnDisks(o.Status)
 		}
 	}
-	halt := o.Status.GetHaltUnixMs()
-	if o.Status != nil && s.earlierHalt == nil {
-		s.earlierHalt = &halt
-	}
-	if o.Status != nil && s.earlierHalts == nil {
-		s.earlierHalts = new(o.Status.Halts)
-	}
-	s.advised = s.advised || run.GetStop() || o.Status != nil && o.Status.HeardHaltUnixMs > *s.earlierHalt // a script may have begun another run
+	s.advised = s.advised || run.GetStop() || o.Status != nil && s.halt.Advised() // a script may have begun another run
 	if s.watched {
 		s.wait = max(s.wait, 2*step)
 	}
@@ -88,9 +81,9 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 	case s.reason != "" && !s.isProvisional():
 		return ""
 	case len(o.Signals) > 0:
-		s.reason, s.requeue = fmt.Sprintf("got a signal (%v)", o.Signals[0]), WarnsOfLimit(o.Signals[0])
-	case run.GetStop() && !s.isProvisional() || halt != 0 && halt != *s.earlierHalt || o.Status != nil && o.Status.Halts > *s.earlierHalts:
-		s.reason, s.requeue = haltReason, false
+		s.reason, s.cause = fmt.Sprintf("got a signal (%v)", o.Signals[0]), ending.CauseOf(o.Signals[0])
+	case run.GetStop() && !s.isProvisional() || s.halt.Heard():
+		s.reason, s.cause = HaltReason, ending.Halt
 	case s.due(o.Now, step):
 		s.reason = fmt.Sprintf("the deadline is in %v", s.deadline.Sub(o.Now).Round(time.Second))
 		if s.keepers.allocation != "" {
@@ -104,10 +97,10 @@ func (s *stopper) update(o Observation, run *pb.RunStatus, step time.Duration) s
 		if s.owed > 0 && s.unstalled > 0 {
 			s.reason += fmt.Sprintf(", with %s owed to the store", health.Count(s.owed, "checkpoint"))
 		}
-		s.requeue = true
+		s.cause = ending.Time
 	case s.heir != "" && !s.forHeir:
 		s.begin(o.Now, run)
-		s.reason, s.requeue, s.forHeir, s.again = s.heir+" is ready to take over", true, true, false
+		s.reason, s.cause, s.forHeir, s.again = s.heir+" is ready to take over", ending.Time, true, false
 		return s.reason
 	default:
 		return ""
@@ -129,7 +122,7 @@ func (s *stopper) isProvisional() bool { return s.forHeir || s.again }
 // callOff ends such a stop.
 func (s *stopper) callOff() {
 	if s.isProvisional() {
-		s.reason, s.requeue, s.forHeir, s.again, s.advised = "", false, false, false, false
+		s.reason, s.cause, s.forHeir, s.again, s.advised = "", ending.LeftEarly, false, false, false
 	}
 }
 
@@ -222,7 +215,7 @@ func (s *stopper) overdue(o Observation, run *pb.RunStatus, stuck bool) string {
 }
 
 func (s *stopper) result() Result {
-	return Result{Outcome: Stopped, Reason: s.reason, Requeue: s.requeue, Halted: s.reason == haltReason, forHeir: s.forHeir, again: s.again}
+	return Result{Outcome: Stopped, Reason: s.reason, Cause: s.cause, forHeir: s.forHeir, again: s.again}
 }
 
 // left returns for how long the job may yet compute, or 0 if it has no deadline.
@@ -232,6 +225,3 @@ func (s *stopper) left(now time.Time) time.Duration {
 	}
 	return max(s.deadline.Sub(now)-s.drainLead(), 1)
 }
-
-// WarnsOfLimit tells the signals with which schedulers warn of a time limit from those by which a person asks for a stop.
-func WarnsOfLimit(s os.Signal) bool { return s == syscall.SIGUSR1 || s == syscall.SIGXCPU }
