@@ -2,7 +2,6 @@ package run
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -10,7 +9,9 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
@@ -35,11 +36,11 @@ type chain struct {
 	acting   context.Context
 	enough   context.CancelFunc // ends acting, and so the tries to submit and the watch for signals
 
-	mu        sync.Mutex
-	told      chan struct{} // closed once all errands so far are done
-	known []string // the jobs that were queued by the last state that it read
-	unrecorded []string // and those of which the store could not be told
-	cancelled []string
+	mu         sync.Mutex
+	told       chan struct{} // closed once all errands so far are done
+	known      []string      // the jobs that were queued by the last state that it read
+	unrecorded []string      // and those of which the store could not be told
+	cancelled  []string
 }
 
 const wasCancelled = " was cancelled, or stopped by a signal"
@@ -242,7 +243,7 @@ func (c *chain) heedSignals(ctx context.Context) {
 		f := ending.Facts{Job: ending.Chain, Outcome: Stopped, Cause: ending.Signal, Signals: c.runner.signalsSoFar(), Advanced: true}
 		if slices.ContainsFunc(f.Signals[heeded:], isRequest) {
 			var asked time.Time
-			if f.Standing, asked = c.runner.standing(c.acting, nil); ending.Decide(f).Fate == ending.ByPerson {
+			if f.Standing, asked = c.runner.ender.standing(c.acting, nil); ending.Decide(f).Fate == ending.ByPerson {
 				c.close(ctx, c.own.Allocation+wasCancelled, asked)
 				return
 			}

@@ -24,9 +24,10 @@ import (
 
 // Every `kedge run` leaves through end. This file gathers the facts for package ending, and carries its verdict out. It decides nothing.
 
-// closing is what an end has done so far. One may be carried out twice: as Slurm ends the allocation, and after the last drain.
-type closing struct {
-	sync.Mutex
+// ender ends a run. It may do so twice: as Slurm ends the allocation, and after the last drain.
+type ender struct {
+	r    *runner
+	mu   sync.Mutex
 	told string // the event
 }
 
@@ -35,7 +36,7 @@ func Refuse(ctx context.Context, c Config, cause error) {
 	c.OnEvent = func(e Event) { fmt.Fprintln(c.Log, "kedge run:", e.Text) }
 	r := newRunner(c)
 	defer r.hook.Close()
-	_, _ = r.end(ctx, Result{}, cause) // that is the error
+	_, _ = r.ender.end(ctx, Result{}, cause) // that is the error
 }
 
 // unpanicked makes an error of a panic, so that the job is still drained and the user is told.
@@ -49,7 +50,8 @@ func unpanicked(work func() (Result, error)) (result Result, err error) {
 }
 
 // end is for when the agents have gone. It returns what Run is to report.
-func (r *runner) end(ctx context.Context, result Result, err error) (Result, error) {
+func (e *ender) end(ctx context.Context, result Result, err error) (Result, error) {
+	r := e.r
 	r.starting.makeWay()
 	if cause := context.Cause(ctx); errors.Is(cause, errReplaced) {
 		result, err = Result{Outcome: GaveUp, Place: ending.Ousted, Reason: errReplaced.Error(), Launches: result.Launches}, nil
@@ -61,23 +63,24 @@ func (r *runner) end(ctx context.Context, result Result, err error) (Result, err
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), waits.SlurmEvery)
 		defer cancel()
 	} else {
-		r.lookForStoredHalt(ctx, result)
-		result, err = r.leave(ctx, result, err)
+		e.lookForStoredHalt(ctx, result)
+		result, err = e.leave(ctx, result, err)
 	}
 	if !r.supervised && result.Place == ending.Here && (err != nil || result.Outcome == GaveUp) && goesOnWithout(ctx, &r.Config) {
 		result.Place = ending.WithHolder
 	}
 	r.chain.quiet()
-	return r.settle(ctx, result, r.facts(result, err), true)
+	return e.settle(ctx, result, r.facts(result, err), true)
 }
 
 // endAtTerm runs beside the last drain, which may go on until Slurm kills this process. It acts
 // once Slurm has begun to end the allocation, since a requeue before that would cut the drain short.
-func (r *runner) endAtTerm(ctx context.Context, result Result) {
+func (e *ender) endAtTerm(ctx context.Context, result Result) {
+	r := e.r
 	if !r.job().Queues() {
 		return
 	}
-	for r.slurmJob.Load().Tracker().Await(ctx); !r.hasTerm(); rpc.Sleep(ctx, waits.PollEvery) {
+	for r.slurmJob.Load().Tracker().Await(ctx); !e.hasTerm(); rpc.Sleep(ctx, waits.PollEvery) {
 		if ctx.Err() != nil {
 			return
 		}
@@ -90,15 +93,17 @@ func (r *runner) endAtTerm(ctx context.Context, result Result) {
 	if result.Outcome == Finished || ctx.Err() != nil { // it is about to end by itself
 		return
 	}
-	r.lookForHalt(ctx, result)
+	e.lookForHalt(ctx, result)
 	f := r.facts(result, nil)
 	if f.Hindered = f.Hindered || pending; result.Keepers == "" && !r.SameNodes {
 		f.Advanced = r.progress.Stored(last)
 	}
-	_, _ = r.settle(ctx, result, f, false) // end tries again, and reports
+	_, _ = e.settle(ctx, result, f, false) // end tries again, and reports
 }
 
-func (r *runner) hasTerm() bool { return slices.Contains(r.signalsSoFar(), os.Signal(syscall.SIGTERM)) }
+func (e *ender) hasTerm() bool {
+	return slices.Contains(e.r.signalsSoFar(), os.Signal(syscall.SIGTERM))
+}
 
 // job is Plain for a member that has not joined its ensemble, whose requeue would cut the others short.
 func (r *runner) job() ending.Job {
@@ -127,11 +132,12 @@ func (r *runner) facts(result Result, err error) ending.Facts {
 }
 
 // settle learns the other facts, and carries the verdict out. The turn is given up only by the last call, since the agents run until then.
-func (r *runner) settle(ctx context.Context, result Result, f ending.Facts, isLast bool) (Result, error) {
-	r.closing.Lock()
-	defer r.closing.Unlock()
+func (e *ender) settle(ctx context.Context, result Result, f ending.Facts, isLast bool) (Result, error) {
+	r := e.r
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	var asked time.Time
-	f.Standing, asked = r.standing(ctx, r.emit)
+	f.Standing, asked = e.standing(ctx, r.emit)
 	if f.GotNowhere() {
 		f.InARow = r.tally.add(ctx, r)
 	}
@@ -139,7 +145,7 @@ func (r *runner) settle(ctx context.Context, result Result, f ending.Facts, isLa
 	if r.member != nil { // the other members must not wait for this one's nodes or store
 		v.Pause = 0
 	}
-	result.Reason = r.explain(result, f, v)
+	result.Reason = e.explain(result, f, v)
 	if over := v.Fate != ending.GoesOn && (f.Launched || f.InARow > 0); f.Job.Queues() && (f.Advanced || over) {
 		r.tally.clear(ctx, r)
 	}
@@ -147,13 +153,13 @@ func (r *runner) settle(ctx context.Context, result Result, f ending.Facts, isLa
 		r.chain.passOn(ctx, result, v)
 	}
 	if v.Requeue {
-		r.tellUser(result, f, v)
+		e.tellUser(result, f, v)
 		r.hook.Close() // Slurm is about to kill its command
-		r.showEnd(ctx, result, f, v)
-		if isLast && !r.mayRequeue(ctx, result.Reason) {
+		e.showEnd(ctx, result, f, v)
+		if isLast && !e.mayRequeue(ctx, result.Reason) {
 			return result, err
 		}
-		failure := r.requeue(ctx, result.Reason, v.Pause)
+		failure := e.requeue(ctx, result.Reason, v.Pause)
 		if failure == nil || !isLast && ctx.Err() != nil {
 			return result, err
 		} else if errors.Is(failure, slurm.ErrCancelled) {
@@ -172,15 +178,16 @@ func (r *runner) settle(ctx context.Context, result Result, f ending.Facts, isLa
 		r.chain.closeFor(ctx, f, v, asked)
 	}
 	f.Err = err
-	r.tellUser(result, f, v)
-	r.showEnd(ctx, result, f, v)
+	e.tellUser(result, f, v)
+	e.showEnd(ctx, result, f, v)
 	return result, err
 }
 
 // standing asks Slurm only where its word matters. It also returns when the stop was asked for.
-func (r *runner) standing(ctx context.Context, emit func(Event)) (ending.Standing, time.Time) {
+func (e *ender) standing(ctx context.Context, emit func(Event)) (ending.Standing, time.Time) {
+	r := e.r
 	signalled := *cmp.Or(r.signalled.Load(), new(time.Now()))
-	if !r.Requeue || r.self == nil || !r.hasTerm() {
+	if !r.Requeue || r.self == nil || !e.hasTerm() {
 		return ending.Unknown, signalled
 	}
 	standing, ended := r.slurmJob.Load().Standing(ctx, patience(&r.Config, emit))
@@ -188,7 +195,8 @@ func (r *runner) standing(ctx context.Context, emit func(Event)) (ending.Standin
 }
 
 // explain adds to a stop's reason what has decided whether the job goes on.
-func (r *runner) explain(result Result, f ending.Facts, v ending.Verdict) string {
+func (e *ender) explain(result Result, f ending.Facts, v ending.Verdict) string {
+	r := e.r
 	reason := result.Reason
 	if f.Outcome != Stopped || f.Place != ending.Here && f.Place != ending.WithKeepers {
 		return reason
@@ -210,28 +218,30 @@ func (r *runner) explain(result Result, f ending.Facts, v ending.Verdict) string
 const gotNowhere = "too many allocations in a row have saved no later step"
 
 // tellUser sends the verdict's event, if it has one that is new.
-func (r *runner) tellUser(result Result, f ending.Facts, v ending.Verdict) {
-	if v.Event == "" || v.Event == r.closing.told {
+func (e *ender) tellUser(result Result, f ending.Facts, v ending.Verdict) {
+	r := e.r
+	if v.Event == "" || v.Event == e.told {
 		return
 	}
-	e := notify.Event{Kind: v.Event, Text: result.String()}
+	event := notify.Event{Kind: v.Event, Text: result.String()}
 	if result.Durable != nil {
-		e.Step = &result.Durable.Step
+		event.Step = &result.Durable.Step
 	}
 	if f.Err != nil {
-		e.Text = f.Err.Error()
+		event.Text = f.Err.Error()
 	}
 	hook := r.hook
 	if f.Job == ending.Keepers { // which have none, since they tell of nothing else
-		hook, e.Text = newHook(&r.Config, r.emit), "the keepers end with what the store lacks: "+e.Text
+		hook, event.Text = newHook(&r.Config, r.emit), "the keepers end with what the store lacks: "+event.Text
 		defer hook.Close()
 	}
-	r.closing.told = v.Event
-	hook.Send(e)
+	e.told = v.Event
+	hook.Send(event)
 }
 
 // showEnd has `kedge status` say what the notice does not.
-func (r *runner) showEnd(ctx context.Context, result Result, f ending.Facts, v ending.Verdict) {
+func (e *ender) showEnd(ctx context.Context, result Result, f ending.Facts, v ending.Verdict) {
+	r := e.r
 	why := result.Reason
 	if f.Err != nil {
 		why = f.Err.Error()

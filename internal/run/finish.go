@@ -7,14 +7,12 @@ import (
 	"fmt"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/base/rankenv"
-	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/firststart"
-	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
@@ -57,9 +55,9 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 	if err == nil {
 		r.leg.end(ctx, r, &result)
 	}
-	r.lookForHalt(ctx, result)
+	r.ender.lookForHalt(ctx, result)
 	r.noticed = r.noticed || h.Last.GetFork() != ""
-	if last := r.lastPost(result, err, r.last, s); last.state != "" && !errors.Is(context.Cause(ctx), errReplaced) {
+	if last := r.ender.lastPost(result, err, r.last, s); last.state != "" && !errors.Is(context.Cause(ctx), errReplaced) {
 		r.starting.makeWay()
 		r.poster.post(last)
 	}
@@ -73,7 +71,7 @@ func (r *runner) finish(ctx context.Context, s supervisor.Supervisor, result *Re
 	defer r.shrinker.wait()
 	defer cancel()
 	r.starved = result.Outcome == Stopped && result.Cause == ending.Nodes
-	go r.endAtTerm(ctx, *result)
+	go r.ender.endAtTerm(ctx, *result)
 	if result.Outcome == Stopped {
 		r.awaitFirstSave(ctx)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -57,44 +56,6 @@ func lastEntry(ctx context.Context, location string) (entry *pb.Ledger, err erro
 		return err
 	})
 	return entry, err
-}
-
-// custody is status for a supervisor, which may have to wait while the job is with another allocation.
-func (r *runner) custody(ctx context.Context, away bool) (*pb.Status, error) {
-	status, err := r.poller.status(ctx)
-	if status == nil && (away || r.tenure > 0 && r.site.agents.gone()) { // another allocation may have finished the job, and gone
-		entry, _ := lastEntry(ctx, r.Store)
-		switch holder := entry.GetAllocation(); {
-		case holder == "" || holder == r.site.allocation:
-		case slices.Contains(entry.Handover.GetDonors(), r.site.allocation) && !r.hasFinished(ctx):
-		case away:
-			return &pb.Status{Epoch: entry.Epoch, Allocation: holder, MissedDonors: entry.MissedDonors}, nil
-		case entry.Epoch > uint64(r.tenure): // its agents would be started again, and find the store free
-			r.withdraw()
-			return nil, errReplaced
-		}
-	}
-	if r.tenure.endedBy(status, r.site.allocation) && !away && !facts.Donates(status, r.site.shape.Allocation) {
-		r.withdraw()
-		return nil, errReplaced
-	}
-	return status, err
-}
-
-func (r *runner) hasFinished(ctx context.Context) bool {
-	last, _ := r.lastNotice(ctx, timing.StoreRead)
-	return last.GetState() == jobstate.Finished
-}
-
-// heirsFate reports, of a job that has come back, whether a Slurm job may still run its model, and whether it has finished there.
-func (r *runner) heirsFate(ctx context.Context, h supervisor.History, status *pb.Status) (runs, finished bool) {
-	if h.Heir == "" || !facts.HeldBy(status, r.site.allocation) || status.Epoch == h.Last.GetEpoch() {
-		return false, false
-	}
-	fate, _ := r.enquire(ctx, h.Heir)
-	last, err := r.lastNotice(ctx, timing.StoreRead) // that it has stopped may be this one's own word
-	unknown := err != nil && !errors.Is(err, ledger.ErrDamaged)
-	return unknown || fate == supervisor.Alive && last.GetState() != jobstate.GaveUp, last.GetState() == jobstate.Finished
 }
 
 // awaitRelease keeps the agents until they have let the last allocation go, which would otherwise take the job back.

@@ -9,6 +9,7 @@ import (
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
 )

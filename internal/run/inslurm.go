@@ -1,12 +1,14 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"

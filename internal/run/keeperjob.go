@@ -1,7 +1,6 @@
 package run
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,8 +13,8 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
-	"halyard.example/kedge/internal/launch/notify"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/turns"
@@ -89,7 +88,7 @@ func partingPost(r *runner, result Result, last *pb.Status, s supervisor.Supervi
 		}
 	}
 	result.Reason += "; the last checkpoint went to the keepers of " + result.Keepers
-	return r.lastPost(result, nil, last, s)
+	return r.ender.lastPost(result, nil, last, s)
 }
 
 // concludeKeeping is conclude for keepers. They leave the job's notice and outputs alone.

@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"

@@ -5,7 +5,6 @@ import (
 	"context"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/control/operator"
@@ -21,14 +20,14 @@ import (
 type poller struct {
 	store   string
 	name    string                // its supervisor's ID
-	own string // the allocation of the agents that end with it, if any
+	own     string                // the allocation of the agents that end with it, if any
 	client  *operator.Client      // the last to get an answer
 	last    *pb.Status            // and that answer
 	drained bool                  // the store had all that was due, by the last answer that could tell
 	found   chan *operator.Client // set while a search is under way
 	guest   bool                  // the job may be with another allocation, so this process does not supervise it
 
-	mu sync.Mutex // for those who do not poll
+	mu    sync.Mutex // for those who do not poll
 	halts facts.Halt
 
 	// These are for the job's timesheet, as in pb.Launcher.

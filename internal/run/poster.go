@@ -16,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
@@ -174,17 +175,17 @@ func (s *site) lastRun(ctx context.Context) (n *pb.Notice, leftRunning bool, err
 }
 
 // lastPost describes the end of a job. It has no state if that is not for this run to say.
-func (r *runner) lastPost(result Result, err error, last *pb.Status, s supervisor.Supervisor) post {
-	f := r.facts(result, err)
+func (e *ender) lastPost(result Result, err error, last *pb.Status, s supervisor.Supervisor) post {
+	f := e.r.facts(result, err)
 	v := ending.Decide(f)
 	// A job that was given back has not ended, so no successor may go by this word.
-	p := post{state: v.Notice, reason: r.explain(result, f, v), last: last, strays: s.LeavesStrays(), left: result.Left, offered: result.Place == ending.WithHolder}
+	p := post{state: v.Notice, reason: e.explain(result, f, v), last: last, strays: s.LeavesStrays(), left: result.Left, offered: result.Place == ending.WithHolder}
 	switch {
 	case err != nil && p.state == jobstate.GaveUp:
 		p.reason = err.Error()
 	case err != nil && p.state != jobstate.Finished:
 		p.reason = strings.TrimPrefix(p.reason+", and "+err.Error(), ", and ")
-	case p.state == jobstate.Finished && r.verb == "import":
+	case p.state == jobstate.Finished && e.r.verb == "import":
 		p.state, p.reason = jobstate.Stopped, "a checkpoint was imported"
 	}
 	return p

@@ -3,28 +3,27 @@ package run
 import (
 	"context"
 	"errors"
-	"os"
-	"slices"
-	"syscall"
 	"time"
 
-	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/run/reach"
 )
 
 // mayBeRequeued is true of any job that is going to be. It costs no question.
-func (r *runner) mayBeRequeued(result Result) bool {
-	f := r.facts(result, nil)
+func (e *ender) mayBeRequeued(result Result) bool {
+	f := e.r.facts(result, nil)
 	f.Standing, f.Advanced = ending.TimeLimit, true
 	return ending.Decide(f).Requeue
 }
 
 // lookForHalt is the last look before a requeue. The leader refuses any halt that comes after it.
-func (r *runner) lookForHalt(ctx context.Context, result Result) {
-	if !r.mayBeRequeued(result) || result.Place.IsElsewhere() {
+func (e *ender) lookForHalt(ctx context.Context, result Result) {
+	r := e.r
+	if !e.mayBeRequeued(result) || result.Place.IsElsewhere() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
@@ -34,8 +33,9 @@ func (r *runner) lookForHalt(ctx context.Context, result Result) {
 }
 
 // lookForStoredHalt is for when the agents have ended. It finds a halt that went to a leader which this process could not reach.
-func (r *runner) lookForStoredHalt(ctx context.Context, result Result) {
-	if r.supervised && r.mayBeRequeued(result) {
+func (e *ender) lookForStoredHalt(ctx context.Context, result Result) {
+	r := e.r
+	if r.supervised && e.mayBeRequeued(result) {
 		ctx, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 		defer cancel()
 		entry, _ := lastEntry(ctx, r.Store) // a store that is down must not end the campaign
@@ -44,7 +44,8 @@ func (r *runner) lookForStoredHalt(ctx context.Context, result Result) {
 }
 
 // requeue does no harm if Slurm has requeued the job already.
-func (r *runner) requeue(ctx context.Context, reason string, pause time.Duration) error {
+func (e *ender) requeue(ctx context.Context, reason string, pause time.Duration) error {
+	r := e.r
 	if pause > 0 {
 		reason += "; it has got nowhere, so it stays in the queue for " + units.FormatDuration(pause) + " at least"
 	}

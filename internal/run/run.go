@@ -8,7 +8,6 @@ package run
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"math"
 	"os"
@@ -22,12 +21,9 @@ import (
 	"halyard.example/kedge/internal/adapt/watched"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
-	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
-	"halyard.example/kedge/internal/launch/notify"
 	"halyard.example/kedge/internal/launch/process"
-	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/run/legs"
 	"halyard.example/kedge/internal/store"
@@ -132,7 +128,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	r.abort, r.leg = abort, leg{Request: c.Leg}
 	defer r.hook.Close()
 	if refusal != nil {
-		return r.end(ctx, Result{}, refusal)
+		return r.ender.end(ctx, Result{}, refusal)
 	}
 	saving, ended := context.WithCancel(ctx)
 	defer ended()
@@ -144,7 +140,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	if !r.Requeue || result.Outcome != Stopped { // or else it may yet wait long for the controller
 		ended()
 	}
-	return r.end(ctx, result, err)
+	return r.ender.end(ctx, result, err)
 }
 
 func (r *runner) runInAllocation(ctx context.Context) (Result, error) {

@@ -3,19 +3,16 @@ package run
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/control/operator"
@@ -24,6 +21,7 @@ import (
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/notify"
 	"halyard.example/kedge/internal/launch/process"
+	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/run/reach"
@@ -37,18 +35,18 @@ type runner struct {
 	Config
 	*try // the one under way, or the last
 
-	leg     leg
-	chain   *chain
-	member  *membership // nil outside an ensemble
-	self    *slurm.Self // nil unless Slurm starts the ranks
+	leg      leg
+	chain    *chain
+	member   *membership // nil outside an ensemble
+	self     *slurm.Self // nil unless Slurm starts the ranks
 	slurmJob atomic.Pointer[slurm.Allocation]
 	hadStore bool // an earlier allocation of this campaign has used the store
 
 	starting startingWord
 	tally    tally
-	closing  closing
+	ender    ender
 
-	wake  chan struct{} // a signal came, or news from the leader
+	wake  chan struct{}           // a signal came, or news from the leader
 	abort context.CancelCauseFunc // ends the job with no drain
 
 	emitting sync.Mutex
@@ -64,7 +62,7 @@ type runner struct {
 func newRunner(c Config) *runner {
 	_ = c.identify() // complete reports that
 	r := &runner{Config: c, try: &try{poller: &poller{}}, wake: make(chan struct{}, 1)}
-	if !c.isErrand() {
+	if r.ender.r = r; !c.isErrand() {
 		r.hook = newHook(&c, r.emit)
 	}
 	return r
@@ -92,13 +90,13 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 	}
 	rolledBack, probed := make(chan *supervisor.Exit, 1), make(chan *supervisor.Exit, 1)
 	var handedOver chan *supervisor.Exit // of the last offer
-	due := time.Now()                    // when the next look should begin
-	askedSlurm := due                    // whether it has requeued the job
-	var signals int                      // to this process
+	sleep, asking := watchSleep(), inquiries{r: r}
+	defer sleep.stop()
+	askedSlurm := time.Now() // whether it has requeued the job
+	var signals int          // to this process
 	var recalling atomic.Bool
 	var outlived uint32 // signals, by the agents
 	var unused unusedOutputs
-	var lease leaseWatch
 	var gotOn sync.Once
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
@@ -116,9 +114,10 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		default:
 		}
 		var err error
+		var unasked bool
 		away := s.History().Heir != ""
 		r.guest = away || !answered // the first answer may show that the agents are another's
-		if o.Status, err = r.custody(ctx, away); err != nil && !answered && !r.site.agents.starting() {
+		if o.Status, unasked, err = asking.custody(ctx, away); err != nil && !answered && !r.site.agents.starting() {
 			if o.Status, err = r.statusOnceStoreAnswers(ctx); errors.Is(err, errStoreSilent) {
 				return Result{}, err
 			} else if err != nil {
@@ -126,9 +125,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			}
 		}
 		answered, o.Silence = answered || err == nil, err
-		if o.Asleep = time.Since(due); o.Asleep < waits.AskTimeout+waits.LookEvery {
-			o.Asleep = 0
-		} else {
+		if o.Asleep = sleep.take(); o.Asleep > 0 {
 			r.site.limit.Reread(ctx, waits.SlurmEvery) // Slurm moves the end of a job that it has suspended
 		}
 		if before := outlived; o.Status != nil {
@@ -162,16 +159,17 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			}
 		}
 		r.guest = away
-		o.HeirRuns, o.HeirFinished = r.heirsFate(ctx, s.History(), o.Status)
-		o.LeaseStill = lease.still(ctx, r.Store, o)
+		o.HeirsFate, o.LeaseStill = asking.heirsFate(ctx, s.History(), o.Status), asking.leaseStill(ctx, o)
 		o.Now, o.AllocationEnd, o.NextStart = time.Now(), r.allocationEnd(), expectedStart(r)
 		away = away || facts.Donates(o.Status, r.site.shape.Allocation)
 		if len(o.Signals) > 0 && r.site.agents.gone() && o.Status == nil && !away {
 			return Result{}, errAgentsEnded
 		}
-		if !away {
+		switch {
+		case unasked:
+		case !away:
 			r.site.agents.revive(o.Status, o.Now)
-		} else if o.Status == nil || facts.HeldBy(o.Status, r.site.allocation) || facts.Donates(o.Status, r.site.allocation) {
+		case o.Status == nil || facts.HeldBy(o.Status, r.site.allocation) || facts.Donates(o.Status, r.site.allocation):
 			r.site.agents.revive(nil, o.Now) // their disks may have the only copies, and an heir's status does not list them
 		}
 		if o.Status != nil && begun && !away {
@@ -252,7 +250,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		r.chain.heed(ctx, d, s.History(), heir)
 		if d.Kill || o.Exit != nil {
-			r.end(ctx, job, o.Status, &background)
+			r.endJob(ctx, job, o.Status, &background)
 			job, ended = nil, job
 		}
 		if d.HandOver != nil {
@@ -261,7 +259,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			background.Go(func() { outcome <- r.handOver(ctx, last, posted, d.HandOver) })
 			handedOver = outcome
 			if parting := s.History().Parting; parting != nil {
-				go r.endAtTerm(ctx, *parting)
+				go r.ender.endAtTerm(ctx, *parting)
 			}
 		}
 		if d.Err != nil || d.Result != nil {
@@ -292,12 +290,12 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 			}
 		}
 		pause := waits.PollEvery + time.Duration(len(o.Status.GetNodes()))*waits.PollPerNode
-		if o.HeirRuns {
+		if o.HeirsFate == supervisor.HeirMayRun {
 			pause = waits.RetryEvery
 		} else if s.Calm(waits.CalmEvery) {
 			pause = tick.Until(waits.CalmEvery)
 		}
-		due = time.Now().Add(pause)
+		sleep.rest(pause)
 		select {
 		case <-ctx.Done():
 			return Result{}, ctx.Err()
@@ -318,10 +316,10 @@ func (r *runner) carryOut(ctx context.Context, command *pb.Command) *supervisor.
 	return &supervisor.Exit{}
 }
 
-// end ends a job. A launcher that has lost a node lingers long after its other
+// endJob ends a launch. A launcher that has lost a node lingers long after its other
 // ranks have gone, and the relaunch need not wait for that. Of a watched job's
 // ranks the leader knows nothing.
-func (r *runner) end(ctx context.Context, job *process.Job, status *pb.Status, background *sync.WaitGroup) {
+func (r *runner) endJob(ctx context.Context, job *process.Job, status *pb.Status, background *sync.WaitGroup) {
 	ended := make(chan struct{})
 	background.Go(func() {
 		defer close(ended)
@@ -369,10 +367,7 @@ func (r *runner) countSignals(ctx context.Context) {
 			r.mu.Lock()
 			r.signals = append(r.signals, s)
 			r.mu.Unlock()
-			select {
-			case r.wake <- struct{}{}:
-			default:
-			}
+			nudge(r.wake)
 		}
 	}
 }

@@ -28,11 +28,11 @@ import (
 
 // site is where a job runs. It knows how to start processes there.
 type site struct {
-	*Config // a copy, in which it fills in what the user has left to it
-	takesOver bool
-	launches string // how the names of its runs begin
-	self *slurm.Self // nil unless Slurm starts the ranks
-	member *membership // nil outside an ensemble
+	*Config    // a copy, in which it fills in what the user has left to it
+	takesOver  bool
+	launches   string      // how the names of its runs begin
+	self       *slurm.Self // nil unless Slurm starts the ranks
+	member     *membership // nil outside an ensemble
 	shape      supervisor.Shape
 	launcher   mpi.Launcher
 	local      *local.Cluster    // nil on real machines
@@ -79,7 +79,7 @@ func (s *site) open(ctx context.Context) (err error) {
 			return err
 		}
 		if arg, ok := s.launcher.PlacesItself(c.Command[1:]); ok && c.LocalDir == "" {
-			return nil, script.OwnHosts(arg, c.Command[0])
+			return script.OwnHosts(arg, c.Command[0])
 		}
 	}
 	switch {

@@ -10,6 +10,7 @@ import (
 	"halyard.example/kedge/internal/control/setup"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"

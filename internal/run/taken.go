@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/run/windup"

@@ -59,7 +59,7 @@ var pauses = []time.Duration{5 * time.Minute, 15 * time.Minute, 45 * time.Minute
 
 const (
 	pauseSlack = 150 * time.Second // Slurm counts from when the last allocation has gone, which is a little after the pause was set
-	stallPause = 45 * time.Minute // with this one, the job has stood still for over an hour
+	stallPause = 45 * time.Minute  // with this one, the job has stood still for over an hour
 )
 
 // Decide is the one place that says how a `kedge run` ends.

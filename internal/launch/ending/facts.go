@@ -18,7 +18,7 @@ type Facts struct {
 	Place    Place
 	Err      error // with any outcome but Stopped, it takes the outcome's place
 	Launched bool
-	Noticed bool // with no launch, it still owes the store a notice, as after one that says that it waits
+	Noticed  bool // with no launch, it still owes the store a notice, as after one that says that it waits
 
 	Halted   bool        // at any time, whatever the cause
 	Signals  []os.Signal // all so far

@@ -8,7 +8,9 @@ import (
 )
 
 // IsStopping reports whether the job's `kedge run` has been told to stop it, or has advised it to.
-func IsStopping(status *pb.Status) bool { return status.GetHaltUnixMs() != 0 || status.GetRun().GetStop() }
+func IsStopping(status *pb.Status) bool {
+	return status.GetHaltUnixMs() != 0 || status.GetRun().GetStop()
+}
 
 // Halt says whether the user has halted the job since its first status. A halt from before that was meant for another `kedge run`.
 // A status has the time of the last, which ends with the epoch, and their count, which the store may have missed. Either will do.

@@ -9,7 +9,7 @@ import (
 
 // Progress follows how far one allocation has got the job. It is safe for concurrent use.
 type Progress struct {
-	mu sync.Mutex
+	mu       sync.Mutex
 	first    *pb.Status // at its first launch
 	advanced bool
 	skipped  string // why the last run's saves were

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/process"
 	"halyard.example/kedge/internal/launch/waits"
 )

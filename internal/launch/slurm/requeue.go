@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"regexp"
+
+	"halyard.example/kedge/internal/launch/ending"
 )
 
 // ErrCancelled says that a person has ended the job.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
+	"time"
 
 	"halyard.example/kedge/internal/base/topology"
-	"halyard.example/kedge/internal/launch/supervisor"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
@@ -29,8 +29,8 @@ type standing struct {
 
 	preemptedAt, endsAt    int64 // in Unix seconds, and 0 if Slurm gives none
 	submittedAt, startedAt int64
-	eligibleAt int64
-	exclusive string // empty before Slurm 26.05
+	eligibleAt             int64
+	exclusive              string // empty before Slurm 26.05
 	command                string // the script's path, and on older releases its arguments
 	reservation            string
 	excluded               []string

@@ -2,11 +2,11 @@ package supervisor
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )
@@ -174,7 +174,7 @@ func (s *supervisor) lend() {
 		if r.Outcome = Stopped; r.Heir == "" {
 			r.Place = ending.Offered
 		} else if r.Place = ending.WithHeir; c.withKeepers() {
-			r = *c.parting
+			r = c.parting.halted(s.stop.halt.Heard())
 			r.Place = ending.WithKeepers
 		}
 		r.Launches = s.launches
@@ -214,11 +214,12 @@ func (s *supervisor) lend() {
 		}
 	case s.Status.Epoch > c.epoch && c.withKeepers(): // they have launched nothing
 		s.takeBack("the keepers of " + c.to + " have been lost")
-	case s.Status.Epoch > c.epoch && s.HeirFinished:
+	case s.Status.Epoch > c.epoch && s.HeirsFate == HeirUnasked:
+	case s.Status.Epoch > c.epoch && s.HeirsFate == HeirFinished:
 		leave(Result{Heir: c.to, Reason: "the job has finished in " + c.to})
 	case s.Status.Epoch > c.epoch:
-		s.strays, s.out.Dismiss = true, true                                                              // the other may have launched
-		if !s.HeirRuns || s.Now.Sub(s.since) > s.NodeWait || len(s.Signals) > 0 || s.stop.due(s.Now, 0) { // the last two launch nothing
+		s.strays, s.out.Dismiss = true, true                                                                          // the other may have launched
+		if s.HeirsFate == HeirGone || s.Now.Sub(s.since) > s.NodeWait || len(s.Signals) > 0 || s.stop.due(s.Now, 0) { // the last two launch nothing
 			s.takeBack(c.to + " has not resumed the job")
 		}
 	case c.refusal != "" && c.withKeepers() && c.retries < keeperRetries && facts.ReadyKeepers(s.Status).GetAllocation() == c.to:
@@ -249,7 +250,7 @@ func (s *supervisor) takeBack(why string) {
 	parting, ended := s.custody.parting, s.custody.withKeepers() && !s.stop.forHeir
 	s.custody.failed, s.custody.to, s.custody.parting = true, "", nil
 	if ended {
-		result := *parting
+		result := parting.halted(s.stop.halt.Heard())
 		result.Keepers, result.Forsaken, s.out.Result = "", parting.Keepers, &result
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )

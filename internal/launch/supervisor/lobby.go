@@ -2,13 +2,13 @@ package supervisor
 
 import (
 	"cmp"
-	"fmt"
 	"os"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )
@@ -57,9 +57,9 @@ type Entry struct {
 type Lobby struct {
 	config  Config
 	shape   Shape
-	chained bool   // the allocation that has the job has submitted this one
-	from    string // that allocation, once it is known
-	halt facts.Halt // given to that allocation
+	chained bool       // the allocation that has the job has submitted this one
+	from    string     // that allocation, once it is known
+	halt    facts.Halt // given to that allocation
 
 	mostUp                  int
 	fromKeepers             bool      // the job was last seen with some

@@ -1,10 +1,9 @@
 package supervisor
 
 import (
-	"cmp"
-
 	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )

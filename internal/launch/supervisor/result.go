@@ -3,12 +3,11 @@ package supervisor
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/ending"
 )
 
 // Outcome is how a job ended.
@@ -33,7 +32,7 @@ type Result struct {
 	Forsaken  string             // keepers from which it has had to take them back
 	Left      *pb.Left           // a checkpoint newer than Durable, which stays on the nodes' disks
 	Undecided bool               // it has finished, if its last checkpoint is saved during the drain
-	Undrained error // why the last drain was left, at the deadline or since it stood still
+	Undrained error              // why the last drain was left, at the deadline or since it stood still
 	Hindered  bool               // the store or the leader was away, when it would have restored or saved
 	forHeir   bool               // it stopped only for a hand-over
 	again     bool               // or for a relaunch
@@ -49,7 +48,7 @@ func stoppedBy(cause ending.Cause, format string, args ...any) Result {
 
 // wantsAnother reports whether the job has stopped for a reason that another allocation may not have.
 func (r Result) wantsAnother() bool {
-	return r.Outcome == Stopped && r.Cause != ending.Halt && r.Cause != ending.Signal
+	return r.Outcome == Stopped && r.Heir == "" && r.Cause != ending.Halt && r.Cause != ending.Signal
 }
 
 // String is a line for the job's log.
@@ -78,6 +77,14 @@ type Event struct {
 	Text  string
 	Run   string   // of a launch
 	Nodes []string // of a launch, in rank order, or those that are evicted, blamed or cleared
+}
+
+// halted returns the result of a job that has stopped, and that the user may have halted since.
+func (r Result) halted(is bool) Result {
+	if is && r.wantsAnother() {
+		r.Cause, r.Reason = ending.Halt, r.Reason+", and then "+HaltReason
+	}
+	return r
 }
 
 // LeaveUndrained takes in that the last drain is not going to end. Success needs a durable checkpoint, so a job that has finished counts as stopped.
