@@ -36,8 +36,8 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context, way entrance) (Result,
 				case holderGone:
 					until = time.Now().Add(r.NodeWait)
 					continue
-				case holderEnding: // so nobody goes on with the job
-					result.Place = ending.Here
+				case holderEnding:
+					return Result{Outcome: Stopped, Cause: ending.Outage, Reason: "the last `kedge run` of this job is ending, and its agents have yet to leave"}, nil
 				}
 				return result, err
 			} else if errors.Is(err, errAfresh) || errors.Is(err, errServed) && time.Now().Before(until) {

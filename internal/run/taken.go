@@ -32,7 +32,7 @@ const (
 // awaitWindUp waits for one that has died or been told to stop, for as long as its agents get on. It returns as soon as that one shows that it goes on.
 func awaitWindUp(ctx context.Context, r *runner) holder {
 	var headway facts.Headway
-	said, state := "", holderRuns
+	said, ended, state := "", "", holderRuns
 	for began, heard := time.Now(), time.Now(); len(r.signalsSoFar()) == 0 && rpc.Sleep(ctx, waits.PollEvery); {
 		status := peek(ctx, r.Store)
 		if status == nil {
@@ -48,7 +48,9 @@ func awaitWindUp(ctx context.Context, r *runner) holder {
 		switch {
 		case facts.IsStopping(status):
 			state, limit, wait = holderEnding, max(limit, r.StopWait), "the last `kedge run` of this job is stopping, so waiting for its last drain"
-		case lives || strings.HasPrefix(status.Allocation, "slurm-"):
+		case slurm.JobOf(status.Allocation) != "" && r.inSlurm() && (status.Allocation == ended || !mayRun(ctx, status.Allocation)):
+			state, ended, wait = holderEnding, status.Allocation, "Slurm has ended "+status.Allocation+", so waiting for its last agents to leave"
+		case lives || slurm.JobOf(status.Allocation) != "": // whose guards stand in for a `kedge run` that is lost
 			return holderRuns
 		case !status.Supervised:
 			state, wait = holderEnding, "the last `kedge run` of this job has gone, so waiting for its agents to end its ranks, drain and leave"
@@ -67,6 +69,12 @@ func awaitWindUp(ctx context.Context, r *runner) holder {
 		rpc.Sleep(ctx, waits.HedgeEvery+time.Duration(len(status.Nodes))*waits.PollPerNode)
 	}
 	return state
+}
+
+func mayRun(ctx context.Context, allocation string) bool {
+	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
+	defer cancel()
+	return slurm.MayRun(ctx, allocation)
 }
 
 // goesOnWithout reports whether a job whose start was refused is known to go on. Another `kedge run` may have it. Or a job's script has been
