@@ -3,6 +3,7 @@
 # Wrong: each exits at once, and the next gets the nodes. The whole queue is gone in seconds, and the campaign needs a person.
 # Right (queue.md: a successor resumes a job that has stopped): they wait or requeue, as in any other outage. With CONTROL=1 the file system is full instead.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+# Takes about 125 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 mkdir scratch; mount -t tmpfs -o size=64m scratch scratch || no_setup "no tmpfs"
 RACK=1 start_slurm 2
