@@ -1,9 +1,11 @@
 # After keepers, a job takes no smaller size
 
-A model found it. The tree has no script for it. Its trial races the keepers' drain against two starts of Slurm jobs, so it would not fail every time on a busy machine.
+Script: `test/privileged/slurm/keepers-bar-smaller-size.sh`. A model found it.
 
-**How it shows.** Keepers have the job, and in the next allocation one node more than the spares has no agent. With `--sizes` it does not take the smaller size, as it does with no keepers. It idles for `--node-wait`, exits with 75, and is not requeued.
+**How it showed.** Keepers have the job, and in the next allocation one node more than the spares has no agent. With `--sizes` it does not take the smaller size, as it does with no keepers. It idles for `--node-wait`, exits with 75, and is not requeued.
 
 **Cause.** The lobby needs all nodes but the spares, and never asks for a requeue.
 
-**Fix.** None has been tried yet. This one is proposed. The lobby asks once some size fits. An allocation that gives up on keepers starts afresh or is requeued.
+**Fix.** With `--sizes`, the lobby asks keepers for the job once most of its nodes wait, and the supervisor then chooses the size as it does with no keepers. An allocation that gives up on keepers has stopped for want of nodes, so it is requeued or tells the user. A holder that runs the model is still asked only by a whole allocation.
+
+**Cost.** The missing node is waited for 30 s longer than with no keepers.
