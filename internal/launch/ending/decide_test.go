@@ -105,8 +105,8 @@ func TestEveryRunEndsInExactlyOneWay(t *testing.T) {
 
 		byItself := f.Cause == Time || f.Cause == Nodes || f.Cause == Outage || f.Cause == Preemption
 		getsOn := f.Advanced || f.InARow == 1
-		must(!(f.Job.Queues() && f.Outcome == Stopped && byItself && getsOn && !elsewhere && !asked && len(f.Signals) < 3 && !f.Unqueued) || v.Requeue && v.Pause == 0,
-			"a stop for time, nodes or an outage is requeued at once")
+		due := f.Job.Queues() && f.Outcome == Stopped && byItself && getsOn && !elsewhere && !asked && len(f.Signals) < 3 && !f.Unqueued
+		must(!due || v.Requeue && v.Pause == 0, "a stop for time, nodes or an outage is requeued at once")
 
 		early := f
 		early.Standing, early.InARow, early.Paused, early.Unqueued, early.Followed = Unknown, 0, 0, false, false

@@ -4,7 +4,7 @@
 # Right (slurm.md, "Requeueing"): it pauses in the queue, for longer each time, and after the last pause the user is told. With CONTROL=1 the store is back by then.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
-build faultyfs.c faultyfs; mkdir back view bin
+build faultyfs.c faultyfs; mkdir back view
 ./faultyfs back view 2>/dev/null &
 first_at_exit 'rm -f "$T/fails"; umount -l "$T/view"'
 within 120 mountpoint -q view || no_setup "no FUSE"
@@ -13,6 +13,7 @@ stepper_job
 S=$T/view/store; new_store
 export KEDGE_STORE=$S SLURM_MPI_TYPE=none
 # The test cuts each pause short, so this shows the job the length that the file names.
+mkdir bin
 cat >bin/scontrol <<M
 #!/bin/bash
 set -o pipefail
