@@ -77,6 +77,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 		},
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd.Context(), args) },
 	}
+	unstarted[cmd] = o.refuseUnread
 	f := cmd.Flags()
 	f.SetInterspersed(false)
 	f.StringVar(&o.Store, "store", "", "the job's shared store")
@@ -141,17 +142,12 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 func (o *runOptions) run(ctx context.Context, command []string) error {
 	o.Command, o.Log = command, os.Stderr
 	if err := o.parse(); err != nil {
-		if o.Store == "" || o.LocalDir == "" { // or else it is not known which job is meant
-			o.ReportFailedStart(ctx, err)
-		}
-		return err
+		return o.refuse(ctx, err)
 	}
 	if o.agentLog != "" {
 		log, err := os.OpenFile(o.agentLog, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 		if err != nil {
-			err = errcode.New(errcode.Invalid, "--agent-log: %w", err)
-			o.ReportFailedStart(ctx, err)
-			return err
+			return o.refuse(ctx, errcode.New(errcode.Invalid, "--agent-log: %w", err))
 		}
 		defer log.Close()
 		o.AgentLog = log
@@ -184,6 +180,32 @@ func (o *runOptions) run(ctx context.Context, command []string) error {
 		os.Exit(int(result.Outcome))
 	}
 	return err
+}
+
+// refuse tells of a start that has failed before the job could be described, and returns its cause.
+func (o *runOptions) refuse(ctx context.Context, cause error) error {
+	if o.Store != "" && o.LocalDir != "" { // it is not known which job is meant
+		o.Store, o.LocalDir = "", ""
+	}
+	run.Refuse(ctx, o.Config, cause)
+	return cause
+}
+
+// refuseUnread is refuse for a bad flag or setting. It goes by all the others, wherever they stand.
+func (o *runOptions) refuseUnread(cmd *cobra.Command, args []string, cause error) {
+	flags := cmd.Flags()
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	_ = flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
+		if !flag.Changed {
+			_ = flags.Set(flag.Name, value) // the user hears of the first that is bad
+		}
+		return nil
+	})
+	_ = cmd.Args(cmd, nil)
+	_ = cmd.Root().PersistentPreRunE(cmd, nil)
+	o.Command, o.Log = flags.Args(), os.Stderr
+	_ = o.parse()
+	_ = o.refuse(cmd.Context(), cause)
 }
 
 func (o *runOptions) parse() (err error) {

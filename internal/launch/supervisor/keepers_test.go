@@ -89,7 +89,7 @@ func TestAJobStopsAtOnceIfItsKeepersGo(t *testing.T) {
 	require.Equal(t, 1, w.halts, w.log)
 	obey(w)
 	w.wantEnd(Stopped, "the deadline")
-	require.Equal(t, []bool{true, false}, []bool{w.outcome.Requeue, w.outcome.Elsewhere})
+	require.Equal(t, []bool{true, false}, []bool{w.outcome.wantsAnother(), w.outcome.Place.IsElsewhere()})
 }
 
 func TestKeepersGetTimeToFindANewLeader(t *testing.T) {
@@ -151,7 +151,7 @@ func TestHowAJobLeavesItsKeepers(t *testing.T) {
 			c.then(w)
 			w.pass(10 * time.Second)
 			w.wantEnd(c.outcome, "")
-			require.Equal(t, []bool{c.requeue, c.keepers, c.keepers}, []bool{w.outcome.Requeue, w.outcome.Elsewhere, w.outcome.Keepers != ""}, w.log)
+			require.Equal(t, []bool{c.requeue, c.keepers, c.keepers}, []bool{w.outcome.wantsAnother(), w.outcome.Place.IsElsewhere(), w.outcome.Keepers != ""}, w.log)
 			require.Equal(t, 1, w.launches)
 			require.Equal(t, name == "they are lost", w.outcome.Forsaken == "b")
 		})

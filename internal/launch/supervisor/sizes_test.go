@@ -82,5 +82,5 @@ func TestARelaunchGivesWayToAnyOtherStop(t *testing.T) {
 	w.step(&Exit{})
 	w.pass(time.Minute)
 	w.wantEnd(Stopped, "got a signal")
-	require.True(t, w.outcome.Requeue)
+	require.True(t, w.outcome.wantsAnother())
 }

@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/blame"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )
@@ -214,7 +215,7 @@ func (s *supervisor) supervise() {
 		s.check(run)
 	case s.LeaseStill > max(s.NodeWait, waits.StillLimit): // a launcher may wait for dead nodes for ever
 		s.out.Kill = true
-		s.end(Result{Outcome: Stopped, Starved: true, Requeue: true, Reason: fmt.Sprintf("waited %v for the cluster to answer", s.LeaseStill.Round(time.Second))})
+		s.end(stoppedBy(ending.Nodes, "waited %v for the cluster to answer", s.LeaseStill.Round(time.Second)))
 	}
 }
 
@@ -315,9 +316,11 @@ func (s *supervisor) place() {
 	case missing == "":
 		s.launch()
 	case waited > limit && !s.silence.isUnder(min(limit, waits.SettleWait)):
-		starved := s.probe.failure == "" || len(s.layout.down(s.Status)) > 0 // a probe may fail in every allocation
-		starved = starved && (!s.awaitsStore || len(s.layout.down(s.Status)) > 0)
-		s.end(Result{Outcome: Stopped, Starved: starved, Requeue: s.launches > 0 || len(s.Removed) > 0, Reason: fmt.Sprintf("waited %v for %s", limit, missing)})
+		cause := ending.Nodes
+		if (s.probe.failure != "" || s.awaitsStore) && len(s.layout.down(s.Status)) == 0 {
+			cause = ending.Outage
+		}
+		s.end(stoppedBy(cause, "waited %v for %s", limit, missing))
 	case missing != s.waitingFor && s.Now.Sub(s.since) > waits.QuietWait:
 		s.waitingFor = missing
 		if s.Silence != nil {
