@@ -96,7 +96,7 @@ func read(ctx context.Context, st store.Store, find ledger.Finder) (Listing, err
 		k := &Checkpoint{dir: d.Dir, record: r, bundles: r.GetBundles(), Info: &pb.CheckpointInfo{
 			Id: d.Id, Step: r.GetStep(), State: pb.StateDurable, Pinned: slices.Contains(entry.Pins, d.Id), PassedOver: d.PassedOver,
 			Parent: r.GetParent(), Job: r.GetJob(), Size: r.GetSize(), StoredBytes: d.StoredBytes,
-			Label: r.GetLabel(), Versions: r.GetVersions(), PinNote: catalog.PinNote(entry, d.Id),
+			Label: r.GetLabel(), Versions: r.GetVersions(), RunId: r.GetRunId(), PinNote: catalog.PinNote(entry, d.Id),
 			TakenUnixMs: r.GetTakenUnixMs(), ClockMs: r.GetClockMs(), Bundles: uint32(len(r.GetBundles())),
 		}}
 		for _, b := range k.bundles {
