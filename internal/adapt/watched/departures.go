@@ -143,5 +143,5 @@ func (s *Session) reinspect(ctx context.Context, c set, lengths []map[string]int
 			}
 		}
 	}
-	return s.filesIn(reports), against, err
+	return values{s}.markLists(filesIn(reports)), against, err
 }

@@ -280,7 +280,7 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	if err == nil && s.naming == byRename { // before any node would take this read for the program's
 		var weighed []report
 		weighed, err = s.askAll(ctx, weigh)
-		for _, f := range slices.Concat(s.filesIn(weighed)...) {
+		for _, f := range slices.Concat(filesIn(weighed)...) {
 			s.fixed.savedAt = f.At
 		}
 	}

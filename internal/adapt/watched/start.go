@@ -151,7 +151,7 @@ func (st starter) inputs(ctx context.Context) ([]set, error) {
 		return s.look(ctx)
 	}
 	reports, err := s.askAll(ctx, weigh)
-	if len(slices.Concat(s.filesIn(reports)...)) == 0 {
+	if len(slices.Concat(filesIn(reports)...)) == 0 {
 		return nil, err
 	}
 	return []set{{label: s.Restart[0], files: map[part]int{{}: 1}}}, nil
@@ -240,7 +240,7 @@ func (s *Session) weigh(ctx context.Context, key string) (shape, error) {
 	if err != nil || s.objections(reports).why != "" {
 		return nil, err
 	}
-	return s.shapeOf(key, s.filesIn(reports)), nil
+	return s.shapeOf(key, filesIn(reports)), nil
 }
 
 // settle leaves nothing in this node's care that is later than the starting set.

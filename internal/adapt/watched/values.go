@@ -18,7 +18,7 @@ func unfilled(p Patterns, own, like shape) string {
 
 // markLists finds the files whose records are a list's items, however wide. A list with no item looks like fields whose writer has died.
 // But a list loses its items one by one, and the checkpoints remember that of any file with records of the same size.
-func (v values) markLists(files [][]slice) {
+func (v values) markLists(files [][]slice) [][]slice {
 	most, isList := map[int64]int64{}, map[int64]bool{}
 	for _, earlier := range v.s.whole {
 		for _, f := range earlier {
@@ -34,6 +34,7 @@ func (v values) markLists(files [][]slice) {
 			}
 		}
 	}
+	return files
 }
 
 // judgeVariables refuses a set that is smaller than another because its writer has not defined all of its variables, or has not come to their record.
