@@ -1,5 +1,6 @@
 /* A job for store-at-scale.sh. Its first launch saves noise and waits until that is durable. A later one restores it, and checks every byte.
- * Shards have from a half to one and a half times argv[1] KiB, and argv[2] seeds the noise. The ranks meet in shared memory. */
+ * Shards have from a half to one and a half times argv[1] KiB, and argv[2] seeds the noise. If argv[3] is not empty, each eight ranks
+ * have from 0.06 to 2.75 times that. The ranks meet in shared memory. */
 #include <fcntl.h>
 #include <kedge.h>
 #include <limits.h>
@@ -43,11 +44,13 @@ static uint64_t word(uint64_t i) {
 }
 
 int main(int argc, char **argv) {
-    if (argc != 3) return 2;
+    if (argc != 4) return 2;
     rank = atoi(getenv("KEDGE_RANK"));
     size = atoi(getenv("KEDGE_SIZE"));
     seed = atoll(argv[2]);
     size_t usual = atoll(argv[1]) * 1024 / sizeof(uint64_t), words = usual / 2 + word(-1) % usual;
+    static const size_t of_200[] = {12, 25, 50, 100, 170, 250, 450, 550};
+    if (*argv[3]) words = usual * of_200[rank % 8] / 200;
     uint64_t *state = calloc(words, sizeof *state);
     int fd = open(getenv("KEDGE_RUN"), O_RDWR | O_CREAT, 0600);
     if (!state || fd < 0 || ftruncate(fd, sizeof *team)) return 1;

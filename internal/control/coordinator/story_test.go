@@ -84,38 +84,43 @@ func (s *story) pass(d time.Duration) {
 			s.c.Report(uint64(i+1), proto.CloneOf(up), s.now)
 		}
 		s.writeDrained()
-		out := s.c.Step(s.now)
-		s.heir = cmp.Or(out.Heir, s.heir)
-		for _, down := range out.Downs {
-			s.sent[s.ups[down.Session-1].Hello.Name] = down.Message
+		s.step()
+	}
+}
+
+// step is one of the leader's, with what the store and the nodes do at once.
+func (s *story) step() {
+	out := s.c.Step(s.now)
+	s.heir = cmp.Or(out.Heir, s.heir)
+	for _, down := range out.Downs {
+		s.sent[s.ups[down.Session-1].Hello.Name] = down.Message
+	}
+	if s.between != nil {
+		s.between()
+	}
+	for _, job := range out.Jobs {
+		if s.holds != nil && s.holds(job) {
+			s.held = append(s.held, job)
+		} else if !s.storeDown {
+			s.do(job)
 		}
-		if s.between != nil {
-			s.between()
+	}
+	for _, down := range out.Downs {
+		up := s.ups[down.Session-1]
+		if up.Confirm = down.Message.Confirm; down.Message.Notices != nil && down.Session != s.fullDisk {
+			up.Notices = down.Message.Notices
 		}
-		for _, job := range out.Jobs {
-			if s.holds != nil && s.holds(job) {
-				s.held = append(s.held, job)
-			} else if !s.storeDown {
-				s.do(job)
+		if down.Message.Fence != 0 {
+			up.Fence, up.Lineage = down.Message.Fence, down.Message.Lineage
+		}
+		for _, record := range down.Message.Keep {
+			if s.records[record.Id] = record; !slices.Contains(up.Records, record.Id) && down.Session != s.noRecords {
+				up.Records = append(up.Records, record.Id)
 			}
 		}
-		for _, down := range out.Downs {
-			up := s.ups[down.Session-1]
-			if up.Confirm = down.Message.Confirm; down.Message.Notices != nil && down.Session != s.fullDisk {
-				up.Notices = down.Message.Notices
-			}
-			if down.Message.Fence != 0 {
-				up.Fence, up.Lineage = down.Message.Fence, down.Message.Lineage
-			}
-			for _, record := range down.Message.Keep {
-				if s.records[record.Id] = record; !slices.Contains(up.Records, record.Id) && down.Session != s.noRecords {
-					up.Records = append(up.Records, record.Id)
-				}
-			}
-		}
-		for id, answer := range out.Answers {
-			s.answers[id] = answer
-		}
+	}
+	for id, answer := range out.Answers {
+		s.answers[id] = answer
 	}
 }
 
