@@ -66,7 +66,7 @@ int main(int argc, char **argv) {
     } else {
         for (size_t i = 0; i < words; i++) state[i] = word(i);
         meet();
-        usleep(rank * 10000); /* all nodes share one disk */
+        if (!getenv("DISKLESS")) usleep(rank * 10000); /* all nodes share one disk */
         must(kedge_checkpoint(kedge, 1, KEDGE_REQUIRED));
         if (rank == 0) must(kedge_wait(kedge, KEDGE_DURABLE, 600, &at));
     }

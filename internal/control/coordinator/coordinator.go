@@ -182,9 +182,7 @@ func (c *Coordinator) serve() {
 	c.work.AdoptHalfDrained()
 	c.copies.TakeDamage()
 	c.tasks.Step()
-	c.tasks.GrantStore(c.beaten, c.restores.UnderWay)
-	c.work.ShareSlots()
-	c.inspector.StepChecks() // before the read-backs and the drain take the slots that have come free
+	c.inspector.StepChecks()
 	c.confirmer.LearnNotices()
 	c.attempts.AnnounceStored()
 	c.confirmer.StepRecords()
@@ -202,6 +200,7 @@ func (c *Coordinator) serve() {
 	c.repairer.Step()
 	c.keepers.Step()
 	c.handover.Step()
+	c.tasks.GiveOut(c.beaten, c.work.Haste(), c.restores.UnderWay)
 }
 
 // Pace returns that of this cluster.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
 )
 
 var rateSeeds = flag.Int("rate-seeds", 0, "try every site with so many seeds")
@@ -43,9 +45,18 @@ var sites = []site{
 	{name: "drawn with a close knee", nodes: 1024, stripes: 1, rate: 832e6, knee: 128, link: 60e6, latency: 20 * ms, tick: 100 * ms, packed: drawn(1)},
 	{name: "2048 of 512 KiB", nodes: 2048, stripes: 1, rate: 30e6, knee: 64, link: 200e6, latency: 100 * ms, tick: 50 * ms, packed: around(512 << 10)},
 	{name: "2048 of 2 MiB", nodes: 2048, stripes: 1, rate: 120e6, knee: 64, link: 200e6, latency: 100 * ms, tick: 50 * ms, packed: around(2 << 20)},
-	{name: "an ocean of 2048", nodes: 2048, stripes: 1, rate: 40e9, knee: 2048, link: 1e9, latency: 5 * ms, tick: 500 * ms, packed: ocean(40e9), raw: 40e9, saves: true},
-	{name: "2048 of 20 GB on slow links", nodes: 2048, stripes: 1, rate: 40e9, knee: 2048, link: 0.3e9, latency: 5 * ms, tick: 500 * ms, packed: around(20e9)},
+	{name: "an ocean of 2048", nodes: 2048, stripes: 1, rate: 40e9, knee: 2048, link: 1e9, latency: 5 * ms, tick: time.Second, packed: ocean(40e9), raw: 40e9, saves: true},
+	{name: "2048 of 20 GB on slow links", nodes: 2048, stripes: 1, rate: 40e9, knee: 2048, link: 0.3e9, latency: 5 * ms, tick: time.Second, packed: around(20e9)},
 	{name: "drawn on 128 nodes", nodes: 128, stripes: 1, rate: 200e6, knee: 128, link: 50e6, latency: 20 * ms, tick: 100 * ms, packed: drawn(1)},
+}
+
+func TestUnevenBundlesFillAStripedStore(t *testing.T) {
+	t.Parallel()
+	m := sites[0]
+	m.nodes, m.stripes = m.nodes/4, m.stripes/4
+	drain, read := newRateWorld(t, m, 0).shares()
+	assert.Greater(t, drain, 0.97)
+	assert.Greater(t, read, 0.97)
 }
 
 // TestTheStoresRate is a benchmark on a simulated clock: go test -v -run TheStoresRate ./internal/control/coordinator -rate-seeds 5

@@ -93,3 +93,30 @@ func TestADrainsProgressIsWhatTheBucketHasTaken(t *testing.T) {
 		})
 	}
 }
+
+// The leader has a drain wait for its slot in this way.
+func TestADrainAtOneByteASecondWaitsAndGoesOn(t *testing.T) {
+	for _, kind := range []string{"directory", "bucket"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			s, g := newSite(t), &gate{}
+			g.left.Store(1 << 40)
+			n := s.start("a", func(c *Config) {
+				if kind == "bucket" {
+					c.Store = s.serveThrough(g)
+				}
+			})
+			source := &pb.Source{Bundle: saveAndEnd(t, state(1, 48<<20), n)}
+			drainAt := func(rate int64) {
+				n.Obey(&pb.Orders{Tasks: []*pb.Task{{Id: 1, Kind: pb.Task_DRAIN, Source: source, StoreKey: "d/bundle", BytesPerS: rate}}})
+			}
+			drainAt(4 << 20)
+			n.until(t, "progress", func(r *pb.Report) bool { return r.Tasks[0].StoredBytes > 0 })
+			drainAt(1)
+			require.Never(t, func() bool { return n.Report().Tasks[0].Done }, 2*time.Second, 10*time.Millisecond)
+			drainAt(0)
+			require.Empty(t, n.until(t, "the end", func(r *pb.Report) bool { return r.Tasks[0].Done }).Tasks[0].Error)
+			require.Empty(t, n.do(t, &pb.Task{Kind: pb.Task_CHECK_STORE, Source: source, StoreKey: "d/bundle"}).Error)
+		})
+	}
+}

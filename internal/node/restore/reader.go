@@ -21,7 +21,11 @@ import (
 )
 
 // Tally counts bytes by the tier that they came from.
-type Tally struct{ memory, disk, peer, store atomic.Int64 }
+type Tally struct {
+	memory, disk, peer, store atomic.Int64
+	// Streamed is what the store has sent, which shows progress within a chunk.
+	Streamed atomic.Int64
+}
 
 func (t *Tally) Report() *pb.TierBytes {
 	return &pb.TierBytes{Memory: t.memory.Load(), Disk: t.disk.Load(), Peer: t.peer.Load(), Store: t.store.Load()}
@@ -55,9 +59,8 @@ type Reader struct {
 	Mending bool // the leader knows that the copy here is damaged
 
 	moved       atomic.Bool // since the last try began
-	wantsStore  bool
-	storeFailed bool     // in the last try
-	blamed      sync.Map // the copies whose damage was reported
+	storeFailed bool        // in the last try
+	blamed      sync.Map    // the copies whose damage was reported
 }
 
 // NewReader is called with the board's lock held.

@@ -41,10 +41,10 @@ type Sources struct {
 	places                 sync.Map // of holdings.Turns, by place
 
 	// The board's lock guards what follows.
-	restoreWants, taskWants int                                 // readers that want the store
-	filling                 map[tier.Key]bool                   // shards on their way into memory
-	ahead                   map[string]*Known                   // of the bundles that were read ahead, by root
-	guessing                map[*Reader]context.CancelCauseFunc // those that read ahead now
+	wanting  map[*Reader]bool                    // the store
+	filling  map[tier.Key]bool                   // shards on their way into memory
+	ahead    map[string]*Known                   // of the bundles that were read ahead, by root
+	guessing map[*Reader]context.CancelCauseFunc // those that read ahead now
 }
 
 // New returns the sources of the node that has held.
@@ -52,12 +52,19 @@ func New(held *holdings.Set, shared store.Store, patience time.Duration) *Source
 	return &Sources{
 		Board: held.Board, Store: shared, Patience: patience, HedgeDelay: hedgeDelay, held: held,
 		prefetching: semaphore.NewWeighted(int64(PrefetchShards)), streaming: semaphore.NewWeighted(allStreams),
-		filling: map[tier.Key]bool{}, ahead: map[string]*Known{}, guessing: map[*Reader]context.CancelCauseFunc{},
+		wanting: map[*Reader]bool{}, filling: map[tier.Key]bool{}, ahead: map[string]*Known{}, guessing: map[*Reader]context.CancelCauseFunc{},
 	}
 }
 
 // Report adds the node's use of the store. The caller holds the board's lock.
 func (src *Sources) Report(report *pb.Report) {
-	report.WantsStore, report.Usage.StoreRead = src.restoreWants+src.taskWants > 0, src.StoreRead.Load()
-	report.OnlyTasksWantStore = report.WantsStore && src.restoreWants == 0
+	report.WantsStore, report.Usage.StoreRead = len(src.wanting) > 0, src.StoreRead.Load()
+	report.OnlyTasksWantStore = report.WantsStore
+	counted := map[uint64]bool{}
+	for r := range src.wanting {
+		report.OnlyTasksWantStore = report.OnlyTasksWantStore && r.Background
+		if !counted[r.Bundle.Id] {
+			counted[r.Bundle.Id], report.WantedBytes = true, report.WantedBytes+r.Bundle.Weight()
+		}
+	}
 }

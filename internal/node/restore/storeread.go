@@ -24,18 +24,12 @@ var errNotGranted = errors.New("waiting for a turn to read")
 func (r *Reader) wantStore(want bool) {
 	r.src.Lock()
 	defer r.src.Unlock()
-	if r.wantsStore == want {
+	if r.src.wanting[r] == want {
 		return
-	}
-	r.wantsStore = want
-	wants := &r.src.restoreWants
-	if r.Background {
-		wants = &r.src.taskWants
-	}
-	if want {
-		*wants++
+	} else if want {
+		r.src.wanting[r] = true
 	} else {
-		*wants--
+		delete(r.src.wanting, r)
 	}
 	r.src.Notify()
 }
@@ -53,6 +47,7 @@ func (src *Sources) storeGranted() bool {
 type meteredRead struct {
 	io.ReadCloser
 	src   *Sources
+	tally *Tally
 	ctx   context.Context
 	stall *time.Timer
 	stop  func()
@@ -63,6 +58,7 @@ func (m *meteredRead) Read(b []byte) (int, error) {
 	n, err := m.ReadCloser.Read(b)
 	m.stall.Stop()
 	m.src.StoreRead.Add(int64(n))
+	m.tally.Streamed.Add(int64(n))
 	if err != nil && m.ctx.Err() != nil {
 		err = context.Cause(m.ctx)
 	}
@@ -137,7 +133,7 @@ func (r *Reader) storeSource(ctx context.Context, key string) bundle.Source {
 			return nil, err
 		}
 		ctx, cancel := context.WithCancelCause(ctx)
-		m := &meteredRead{src: src, ctx: ctx, stall: time.AfterFunc(src.Patience, func() { cancel(errors.New("it sends nothing")) })}
+		m := &meteredRead{src: src, tally: r.tiers, ctx: ctx, stall: time.AfterFunc(src.Patience, func() { cancel(errors.New("it sends nothing")) })}
 		m.stop = func() {
 			m.stall.Stop()
 			cancel(nil)

@@ -98,12 +98,12 @@ func (in *Inspector) Rereading() bool {
 	return in.Searching(glanced, time.Time{})
 }
 
-// StepSearches starts the checks that searches have queued.
+// StepSearches starts the checks of nodes' copies that searches have queued.
 func (in *Inspector) StepSearches() {
 	in.Rereading()
 	for _, k := range in.cat.Checkpoints {
 		if s := in.searches[k.Record.Id]; s != nil {
-			s.queue = slices.DeleteFunc(s.queue, func(k check) bool { return in.startCheck(s.Verification, k) })
+			in.startChecks(tasks.Room{}, s.Verification, 1)
 		}
 	}
 	for id := range in.searches {

@@ -28,7 +28,6 @@ type Verification struct {
 	running          int
 	reading          map[*tasks.Task]bool // the checks among those, and whether the store's file has been marked bad during each
 	inStore          int                  // the checks among those that have a slot
-	yields           bool                 // its checks do; see tasks.Task
 	begun            map[uint64]bool      // the checkpoints of which it has begun to read a file in the store
 	missed           map[uint64]bool      // the checkpoints that were deleted before they were read
 	bytes, bytesDone int64
@@ -79,7 +78,7 @@ func (in *Inspector) checksOf(k *pb.Checkpoint, position int) (checks []check) {
 // NewVerification starts to read every copy of some checkpoints, the newest first, since that stays longest. It must be closed.
 func (in *Inspector) NewVerification(checkpoints []*pb.Checkpoint) *Verification {
 	v := newVerification()
-	v.yields, in.open = true, append(in.open, v)
+	in.open = append(in.open, v)
 	in.mendFiles(v, &storejob.Mend{Stored: in.cat.Stored})
 	for _, k := range slices.Backward(checkpoints) {
 		if k.InStore() {
@@ -144,17 +143,38 @@ func (in *Inspector) creditMend(at copies.Place) {
 	}
 }
 
-// StepChecks gives searches the first claim to the slots, and then the open verifications to half of the checks' share, so that neither drains nor read-backs starve them.
+// StepChecks asks for the slots that searches and verifications need. Verifications get even shares.
 func (in *Inspector) StepChecks() {
 	in.StepSearches()
-	for _, v := range in.open {
-		v.queue = slices.DeleteFunc(v.queue, func(k check) bool { return k.node == nil && 2*v.inStore < in.tasks.CheckShare() && in.startCheck(v, k) })
-	}
+	in.tasks.Offer(tasks.Search, func(room tasks.Room) {
+		for _, k := range in.cat.Checkpoints {
+			if s := in.searches[k.Record.Id]; s != nil {
+				in.startChecks(room, s.Verification, 1)
+			}
+		}
+	})
+	in.tasks.Offer(tasks.Verify, func(room tasks.Room) {
+		inStore := func(k check) bool { return k.node == nil }
+		waiting := slices.DeleteFunc(slices.Clone(in.open), func(v *Verification) bool { return !room.Free() || !slices.ContainsFunc(v.queue, inStore) })
+		for _, v := range waiting {
+			in.startChecks(room, v, len(waiting))
+		}
+	})
+}
+
+// startChecks starts those that need no slot, and others while v has less than one of so many shares of the room.
+func (in *Inspector) startChecks(room tasks.Room, v *Verification, shares int) {
+	v.queue = slices.DeleteFunc(v.queue, func(k check) bool {
+		if v.inStore*shares >= room.Most() {
+			room = tasks.Room{}
+		}
+		return in.startCheck(room, v, k)
+	})
 }
 
 // Step reports whether v is over.
 func (in *Inspector) Step(v *Verification) bool {
-	v.queue = slices.DeleteFunc(v.queue, func(k check) bool { return in.startCheck(v, k) })
+	in.startChecks(tasks.Room{}, v, 1)
 	for t := range v.reading {
 		v.reading[t] = v.reading[t] || catalog.IsBad(t.Checkpoint, t.Position)
 	}
@@ -213,7 +233,7 @@ func (v *Verification) failedBeside(n *fleet.Node) bool {
 }
 
 // startCheck reports whether the check has left the queue.
-func (in *Inspector) startCheck(v *Verification, k check) bool {
+func (in *Inspector) startCheck(room tasks.Room, v *Verification, k check) bool {
 	b := k.checkpoint.Record.Bundles[k.position]
 	t := &tasks.Task{Kind: pb.Task_CHECK, Node: k.node, Checkpoint: k.checkpoint, Position: k.position}
 	finding := &pb.Finding{Id: k.checkpoint.Record.Id, Bundle: b.Id}
@@ -226,10 +246,10 @@ func (in *Inspector) startCheck(v *Verification, k check) bool {
 			return true
 		}
 		finding.Node = k.node.Name()
-	} else if !in.tasks.SlotFree() || v.yields && !in.tasks.SlotFreeForCheck() || len(in.fleet.Live()) == 0 {
+	} else if !room.Free() || len(in.fleet.Live()) == 0 {
 		return false
 	} else {
-		t.Kind, t.Node, t.Yields = pb.Task_CHECK_STORE, in.storeReader(v, k), v.yields
+		t.Kind, t.Node = pb.Task_CHECK_STORE, in.storeReader(v, k)
 	}
 	if t.Node.Live() && !in.tasks.Rested(t.Node, t.Kind, 1) {
 		return false
@@ -281,7 +301,11 @@ func (in *Inspector) startCheck(v *Verification, k check) bool {
 		}
 		finding.Unread, v.findings = !v.damaged[finding], append(v.findings, finding)
 	}
-	in.tasks.Start(t)
+	if k.node == nil {
+		room.Start(t)
+	} else {
+		in.tasks.Start(t)
+	}
 	return true
 }
 

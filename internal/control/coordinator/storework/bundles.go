@@ -13,12 +13,10 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
+// drainBundles follows k's streams, and asks for slots for more.
 func (w *Work) drainBundles(k *pb.Checkpoint) {
-	w.tasks.ShedDrains()
-	running := map[int][]*tasks.Task{}
 	for _, t := range w.tasks.All() {
-		if t.Kind == pb.Task_DRAIN && t.Checkpoint == k && !t.Ended() {
-			running[t.Position] = append(running[t.Position], t)
+		if writes(t, k) {
 			if t.Moved().After(w.drainMoved) && t.Done() > 0 {
 				w.drainMoved, w.drainWrote = t.Moved(), t.Moved()
 			}
@@ -27,7 +25,25 @@ func (w *Work) drainBundles(k *pb.Checkpoint) {
 			}
 		}
 	}
-	w.beginBundles(k, running)
+	w.tasks.Offer(tasks.Drain, func(room tasks.Room) {
+		if k.Record.Id == w.cat.Drain.Id {
+			w.fillSlots(room, k)
+		}
+	})
+}
+
+func writes(t *tasks.Task, k *pb.Checkpoint) bool {
+	return t.Kind == pb.Task_DRAIN && t.Checkpoint == k && !t.Ended()
+}
+
+func (w *Work) fillSlots(room tasks.Room, k *pb.Checkpoint) {
+	running := map[int][]*tasks.Task{}
+	for _, t := range w.tasks.All() {
+		if writes(t, k) {
+			running[t.Position] = append(running[t.Position], t)
+		}
+	}
+	w.beginBundles(room, k, running)
 	// A hedge spends the store's bandwidth twice, so it gets only a slot that nothing else can use, or else that of the stream which lags.
 	for _, t := range slices.Clone(w.tasks.All()) {
 		rivals := running[t.Position]
@@ -40,35 +56,41 @@ func (w *Work) drainBundles(k *pb.Checkpoint) {
 			t.Node.NoteFailure(w.term.Now())
 			w.tasks.End(t, nil)
 		}
-		if w.tasks.SlotFree() {
-			w.drainBundle(k, t.Position, rivals)
+		if room.Free() {
+			w.drainBundle(room, k, t.Position, rivals)
 		}
 	}
-	w.tasks.ShareOut()
 }
 
 // beginBundles fills the free slots. A gateway that has none of its own nodes' bundles left takes those of which they are the other holder.
-func (w *Work) beginBundles(k *pb.Checkpoint, running map[int][]*tasks.Task) {
-	begun := map[int]bool{}
+func (w *Work) beginBundles(room tasks.Room, k *pb.Checkpoint, running map[int][]*tasks.Task) {
+	if !room.FreeForAny() {
+		return
+	}
+	waiting := slices.DeleteFunc(slices.Clone(w.drainOrder(k)), func(position int) bool {
+		return k.Written[position] || len(running[position]) > 0 || position == 0 && !w.mayDrainFirst(k)
+	})
+	waiting = w.tasks.InOrder(k, waiting)
 	fill := func(pick func(*pb.Bundle) *fleet.Node) {
-		free := w.tasks.SlotFreeForAny()
-		for _, position := range w.drainOrder(k) {
-			waits := free && !k.Written[position] && len(running[position]) == 0 && !begun[position]
-			if !waits || position == 0 && !w.mayDrainFirst(k) {
-				continue
+		free := room.FreeForAny()
+		waiting = slices.DeleteFunc(waiting, func(position int) bool {
+			if !free {
+				return false
 			}
-			if n := pick(k.Record.Bundles[position]); n != nil {
-				w.startDrain(k, position, n)
-				begun[position], free = true, w.tasks.SlotFreeForAny()
+			n := pick(k.Record.Bundles[position])
+			if n != nil {
+				w.startDrain(room, k, position, n)
+				free = room.FreeForAny()
 			}
-		}
+			return n != nil
+		})
 	}
 	levels := w.tasks.Levels()
 	if w.fleet.Keepers.Only() { // any other node's stream would end with its release
 		fill(func(b *pb.Bundle) *fleet.Node {
 			if len(w.copies.OwnHolders(b)) == 0 {
 				return nil
-			} else if n := w.writer(k, b, nil); n != nil && n.Keeper() && w.tasks.SlotFreeFor(n, levels[0]) {
+			} else if n := w.writer(k, b, nil); n != nil && n.Keeper() && room.FreeFor(n, levels[0]) {
 				return n
 			}
 			return nil
@@ -76,7 +98,7 @@ func (w *Work) beginBundles(k *pb.Checkpoint, running map[int][]*tasks.Task) {
 	}
 	for _, level := range levels {
 		fill(func(b *pb.Bundle) *fleet.Node {
-			if n := w.writer(k, b, nil); n != nil && w.tasks.SlotFreeFor(n, level) {
+			if n := w.writer(k, b, nil); n != nil && room.FreeFor(n, level) {
 				return n
 			}
 			return nil
@@ -87,7 +109,7 @@ func (w *Work) beginBundles(k *pb.Checkpoint, running map[int][]*tasks.Task) {
 	}
 	fill(func(b *pb.Bundle) *fleet.Node {
 		for _, h := range w.copies.OwnHolders(b) {
-			if n := h.Node; w.tasks.SlotFreeFor(n, levels[0]) && n.ShouldDrain() && w.tasks.Rested(n, pb.Task_DRAIN, mostDrains(n)/drainsPerNode) && !w.failedLately(n) {
+			if n := h.Node; room.FreeFor(n, levels[0]) && n.ShouldDrain() && w.tasks.Rested(n, pb.Task_DRAIN, mostDrains(n)/drainsPerNode) && !w.failedLately(n) {
 				return n
 			}
 		}
@@ -109,9 +131,9 @@ func (w *Work) drainOrder(k *pb.Checkpoint) []int {
 }
 
 // drainBundle orders a holder that is not already at it to write one bundle.
-func (w *Work) drainBundle(k *pb.Checkpoint, position int, rivals []*tasks.Task) {
+func (w *Work) drainBundle(room tasks.Room, k *pb.Checkpoint, position int, rivals []*tasks.Task) {
 	if n := w.writer(k, k.Record.Bundles[position], rivals); n != nil {
-		w.startDrain(k, position, n)
+		w.startDrain(room, k, position, n)
 	}
 }
 
@@ -124,7 +146,7 @@ func (w *Work) writer(k *pb.Checkpoint, b *pb.Bundle, rivals []*tasks.Task) *fle
 	return n
 }
 
-func (w *Work) startDrain(k *pb.Checkpoint, position int, n *fleet.Node) {
+func (w *Work) startDrain(room tasks.Room, k *pb.Checkpoint, position int, n *fleet.Node) {
 	t := &tasks.Task{Kind: pb.Task_DRAIN, Node: n, Checkpoint: k, Position: position}
 	t.Finish = func(report *pb.TaskReport) {
 		switch {
@@ -158,7 +180,7 @@ func (w *Work) startDrain(k *pb.Checkpoint, position int, n *fleet.Node) {
 			}
 		}
 	}
-	w.tasks.Start(t)
+	room.Start(t)
 }
 
 // drainer prefers the bundle's own, which is mostly its owner, so that every node has one to drain, and then the least busy holder.
@@ -198,7 +220,7 @@ func (w *Work) crowdingDomain() (domain string) {
 		return ""
 	}
 	for _, t := range w.tasks.All() {
-		if t.Kind == pb.Task_DRAIN && !t.Ended() {
+		if t.Kind == pb.Task_DRAIN && !t.Ended() && !t.Held() {
 			if domain = cmp.Or(domain, t.Node.Domain()); domain != t.Node.Domain() {
 				return ""
 			}

@@ -141,7 +141,6 @@ func (w *Work) StepDrain(wishes []Wish, sweepsBehind bool) {
 		w.servedWait = k == urgent
 		w.term.Event(&pb.Event{Kind: "drain", Id: k.Record.Id, Step: k.Record.Step})
 	}
-	w.ShareSlots()
 	done, _ := w.DrainedBytes(k)
 	w.stalls.reach(done, w.term.Now())
 	switch {
@@ -211,16 +210,15 @@ func (w *Work) drainHurries() bool {
 	return w.cat.Drain.Final && w.hurried(w.cat.Find(w.cat.Drain.Id))
 }
 
-// ShareSlots divides the store between the drain in hand and the checks. One that is in a hurry gets all of it, for as long as it gets on.
-func (w *Work) ShareSlots() {
+// Haste says how much of the store the drain in hand leaves to the checks. One that is in a hurry takes all of it, for as long as it gets on.
+func (w *Work) Haste() tasks.Haste {
 	switch k := w.cat.Find(w.cat.Drain.Id); {
 	case k == nil:
-		w.tasks.FollowDrain(tasks.NoDrain)
+		return tasks.NoDrain
 	case w.hurried(k) && w.drainError == "" && w.term.Since(w.drainMoved) < timing.TaskStall:
-		w.tasks.FollowDrain(tasks.UrgentDrain)
-	default:
-		w.tasks.FollowDrain(tasks.UsualDrain)
+		return tasks.UrgentDrain
 	}
+	return tasks.UsualDrain
 }
 
 // MustDrain reports whether a checkpoint is pinned or owed, so that a newer one is no substitute.

@@ -134,6 +134,13 @@ func (w *Work) Regaining(k *pb.Checkpoint) bool {
 
 // rewrite replaces k's bad files from the nodes' copies. One that no node has is read once more, since it may be back.
 func (w *Work) rewrite(k *pb.Checkpoint) {
+	w.tasks.Offer(tasks.Rewrite, func(room tasks.Room) { w.beginRewrites(room, k) })
+	if k.InStore() && !w.copies.Whole(k) && w.cat.Recalled && w.fleet.Gathered() {
+		w.inspector.Searching([]*pb.Checkpoint{k}, w.copies.Flawed())
+	}
+}
+
+func (w *Work) beginRewrites(room tasks.Room, k *pb.Checkpoint) {
 	busy := map[int]bool{}
 	for _, t := range w.tasks.All() {
 		if t.Kind == pb.Task_DRAIN && !t.Ended() && t.Checkpoint.Dir == k.Dir {
@@ -142,15 +149,12 @@ func (w *Work) rewrite(k *pb.Checkpoint) {
 	}
 	for _, bad := range k.Health.Bad {
 		position := int(bad)
-		if busy[position] || !w.tasks.SlotFree() || w.copies.IsRotten(k, position) {
+		if busy[position] || !room.Free() || w.copies.IsRotten(k, position) {
 			continue
 		}
 		if n := cmp.Or(w.drainer(k, k.Record.Bundles[position], nil), cacher(w, k.Record.Bundles[position])); n != nil {
-			w.rewriteBundle(n, k, position)
+			w.rewriteBundle(room, n, k, position)
 		}
-	}
-	if w.tasks.ShareOut(); k.InStore() && !w.copies.Whole(k) && w.cat.Recalled && w.fleet.Gathered() {
-		w.inspector.Searching([]*pb.Checkpoint{k}, w.copies.Flawed())
 	}
 }
 
@@ -164,7 +168,7 @@ func cacher(w *Work, b *pb.Bundle) *fleet.Node {
 	return cachers[i]
 }
 
-func (w *Work) rewriteBundle(n *fleet.Node, k *pb.Checkpoint, position int) {
+func (w *Work) rewriteBundle(room tasks.Room, n *fleet.Node, k *pb.Checkpoint, position int) {
 	t := &tasks.Task{Kind: pb.Task_DRAIN, Node: n, Checkpoint: k, Position: position}
 	t.Finish = func(report *pb.TaskReport) {
 		switch {
@@ -179,5 +183,5 @@ func (w *Work) rewriteBundle(n *fleet.Node, k *pb.Checkpoint, position int) {
 			w.copies.NoteMended(k, position)
 		}
 	}
-	w.tasks.Start(t)
+	room.Start(t)
 }

@@ -18,6 +18,7 @@ type Proof struct {
 	checkpoint *pb.Checkpoint
 	asked      time.Time
 	listed     bool // the reads
+	closed     bool
 	unread     []read
 	reading    []*tasks.Task
 	lastRead   time.Time
@@ -49,7 +50,11 @@ func (p *Proof) Holds(readBack bool) bool {
 			}
 		}
 	}
-	p.unread = slices.DeleteFunc(p.unread, func(r read) bool { return p.start(r) })
+	if len(p.unread) > 0 {
+		w.tasks.Offer(tasks.ReadBack, func(room tasks.Room) {
+			p.unread = slices.DeleteFunc(p.unread, func(r read) bool { return p.start(room, r) })
+		})
+	}
 	// The reads may take an hour, in which the first files could go.
 	return len(p.unread)+len(p.reading) == 0 && w.LookedAt(k, p.lastRead)
 }
@@ -75,16 +80,16 @@ func (p *Proof) Fails() bool {
 }
 
 // start reports whether it could order a read. Each try has another node, since one may have lost its mount.
-func (p *Proof) start(r read) bool {
+func (p *Proof) start(room tasks.Room, r read) bool {
 	w, k, live := p.work, p.checkpoint, p.work.fleet.Live()
-	if !w.tasks.SlotFreeForCheck() || len(live) == 0 || w.term.StoreError() != "" {
+	if !room.Free() || p.closed || len(live) == 0 || w.term.StoreError() != "" {
 		return false
 	}
 	n := live[(r.position+r.failures)%len(live)]
 	if !w.tasks.Rested(n, pb.Task_CHECK_STORE, 1) {
 		return false
 	}
-	t := &tasks.Task{Kind: pb.Task_CHECK_STORE, Node: n, Checkpoint: k, Position: r.position, Yields: true}
+	t := &tasks.Task{Kind: pb.Task_CHECK_STORE, Node: n, Checkpoint: k, Position: r.position}
 	t.Finish = func(report *pb.TaskReport) {
 		p.reading = slices.DeleteFunc(p.reading, func(other *tasks.Task) bool { return other == t })
 		if report != nil && report.Error == "" {
@@ -100,12 +105,13 @@ func (p *Proof) start(r read) bool {
 		}
 	}
 	p.reading = append(p.reading, t)
-	w.tasks.Start(t)
+	room.Start(t)
 	return true
 }
 
 // Close ends the reads that are under way.
 func (p *Proof) Close() {
+	p.closed = true
 	for _, t := range slices.Clone(p.reading) {
 		p.work.tasks.End(t, nil)
 	}

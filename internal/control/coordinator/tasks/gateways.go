@@ -51,14 +51,6 @@ func (ts *Tasks) Levels() []Level {
 	return []Level{math.Floor, math.Ceil}
 }
 
-// SlotFreeFor reports whether n may begin to use the store.
-func (ts *Tasks) SlotFreeFor(n *fleet.Node, level Level) bool {
-	return ts.readers == 0 && ts.gateways.hasRoom(ts.slots, gatewayOf(n), level)
-}
-
-// SlotFreeForAny reports whether that may be so of any node.
-func (ts *Tasks) SlotFreeForAny() bool { return ts.readers == 0 && ts.gateways.anyRoom(ts.slots) }
-
 // hasRoom gives a gateway the whole part of its share even while others still have too many. It would idle otherwise, and end last.
 func (g gateways) hasRoom(s *slots, gateway uint64, level Level) bool {
 	busy, share := float64(s.busyAt[gateway]), g.share(gateway, s.limit())

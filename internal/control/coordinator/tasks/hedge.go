@@ -30,21 +30,21 @@ func (s *Streams) Finished(t *Task, now time.Time) {
 	s.rates = append(s.rates[from:], t.rateOf(t.Bundle().Bytes+1, now))
 	s.ends = append(s.ends[from:], now)
 	const kept = 1 - 1.0/remembered
-	s.stored, s.seconds = s.stored*kept+float64(t.stored), s.seconds*kept+now.Sub(t.started).Seconds()
+	s.stored, s.seconds = s.stored*kept+float64(t.stored), s.seconds*kept+t.age(now).Seconds()
 }
 
 func (t *Task) rateOf(bytes int64, now time.Time) float64 {
-	return float64(bytes) / max(now.Sub(t.started), time.Millisecond).Seconds()
+	return float64(bytes) / max(t.age(now), time.Millisecond).Seconds()
 }
 
 // Lagging reports whether a fresh start elsewhere would clearly beat t. If most streams beside t are as slow,
 // it is the store that has slowed, and a hedge would only halve their rate. A stream shows no progress while it is younger than unheard.
 // A drain that shows none for deadline is left for another.
 func (s *Streams) Lagging(t *Task, tasks []*Task, now time.Time, unheard, deadline time.Duration) bool {
-	if len(s.rates) == 0 || s.feedsTheStore(t, now) {
+	if len(s.rates) == 0 || t.Held() || s.feedsTheStore(t, now) {
 		return false
 	}
-	age, size := now.Sub(t.started), float64(t.Bundle().Bytes)
+	age, size := t.age(now), float64(t.Bundle().Bytes)
 	done := max(t.done, 1)
 	if t.done == 0 && age < deadline/4 { // which leaves a hedge the time to end
 		done = min(t.Bundle().Bytes+1, firstWrite)
@@ -67,7 +67,7 @@ func HeldBackByGateway(t *Task, tasks []*Task, now time.Time) bool {
 	var rates []float64
 	elsewhere := false
 	for _, other := range tasks {
-		if other.Kind != pb.Task_DRAIN || other.ended || other.Node == t.Node {
+		if other.Kind != pb.Task_DRAIN || other.ended || other.Held() || other.Node == t.Node {
 			continue
 		} else if other.gateway != t.gateway {
 			elsewhere = true
@@ -95,7 +95,7 @@ func (s *Streams) ratesBeside(t *Task, tasks []*Task, now time.Time) (rates []fl
 		}
 	}
 	for _, other := range tasks {
-		if other.Kind == pb.Task_DRAIN && !other.ended && other.Node != t.Node {
+		if other.Kind == pb.Task_DRAIN && !other.ended && !other.Held() && other.Node != t.Node {
 			rates = append(rates, other.rateOf(max(other.done, 1), now))
 		}
 	}

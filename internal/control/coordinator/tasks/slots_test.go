@@ -1,7 +1,6 @@
 package tasks
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -27,7 +26,7 @@ func (m storeModel) share(seed uint64) float64 {
 	return m.run(newSlots(0), seed, 2*time.Second, false)
 }
 
-// run is share with samples of some length. Readers keep their turns to the end, and share their links with no save.
+// run is share with samples of some length. Readers share their links with no save.
 func (m storeModel) run(s *slots, seed uint64, window time.Duration, reading bool) float64 {
 	type stream struct {
 		bytes, left, link, counted float64
@@ -36,31 +35,33 @@ func (m storeModel) run(s *slots, seed uint64, window time.Duration, reading boo
 	const socketBytes = 10e6
 	tick := min(250*time.Millisecond, time.Duration(m.bytes/1e6)*4*time.Millisecond)
 	random := rand.New(rand.NewPCG(seed, 0))
-	var streams []*stream
+	var streams, held []*stream
 	var moved float64
 	queued, elapsed, phase := m.bundles, time.Duration(0), random.IntN(30)
-	for ; queued+len(streams) > 0; elapsed += tick {
+	for ; queued+len(streams)+len(held) > 0; elapsed += tick {
 		now := time.Unix(1, 0).Add(elapsed)
 		if elapsed%time.Second == 0 { // progress is reported on the beat
-			s.step(now, window)
+			s.step(now, true, window)
 		}
 		saving := float64((int(elapsed.Seconds()) + phase) / 15 % 2)
 		if reading {
 			saving = 0
+		}
+		for ; len(held) > 0 && len(streams) < s.limit(); held = held[:len(held)-1] {
+			streams = append(streams, held[len(held)-1])
 		}
 		for ; queued > 0 && len(streams) < s.limit(); queued-- {
 			link, bytes := m.link, m.bytes
 			if m.slowEvery > 0 && random.IntN(m.slowEvery) == 0 {
 				link /= 10
 			}
-			if bytes < slotSample {
+			if bytes < 64<<20 {
 				bytes *= 0.25 + 1.5*random.Float64()
 			}
 			streams = append(streams, &stream{bytes, bytes, link, 0, now})
 		}
-		slices.SortStableFunc(streams, func(a, b *stream) int { return cmp.Compare(a.left, b.left) })
-		for !reading && m.bytes >= slotSample && len(streams) > s.limit() && m.bytes-streams[len(streams)-1].left < m.bytes/shedBelow {
-			streams, queued = streams[:len(streams)-1], queued+1
+		for m.bytes >= longStream && len(streams) > s.limit() {
+			streams, held = streams[:len(streams)-1], append(held, streams[len(streams)-1])
 		}
 		s.busy = len(streams)
 		moving := slices.DeleteFunc(slices.Clone(streams), func(st *stream) bool { return now.Sub(st.began) < m.wait })
@@ -134,5 +135,22 @@ func TestAColdReadSoonFillsALargeStore(t *testing.T) {
 		// In the last of a few rounds, too few readers are left to fill the store. The model gives them no further requests.
 		lastRound := c.rate / c.link / float64(c.bundles)
 		assert.Greater(t, mean, min(0.9, 1-lastRound), c.name)
+	}
+}
+
+// The ranks start while the first readers run, and starve them.
+func TestABadMomentIsSoonForgotten(t *testing.T) {
+	for bad := range 5 {
+		s, got := newSlots(0), 0.0
+		const samples, need = 30, 45
+		for i := range samples {
+			rate := min(1, float64(s.limit())/need)
+			if i == bad {
+				rate /= 4
+			}
+			got += rate / samples
+			s.judge(rate, time.Time{})
+		}
+		assert.Greater(t, got, 0.8, "sample %d", bad)
 	}
 }

@@ -37,25 +37,28 @@ func (m stripesModel) share(seed uint64) float64 {
 	g := evenGateways(m.stripes, m.nodes/m.stripes)
 	s, random := newSlots(0), rand.New(rand.NewPCG(seed, 0))
 	s.beginAt(g.firstSlots(0))
-	queued := random.Perm(m.nodes)
+	var queued []*stripeStream
+	for _, node := range random.Perm(m.nodes) {
+		queued = append(queued, &stripeStream{node % m.stripes, m.bytes, 0})
+	}
 	var streams []*stripeStream
 	elapsed, phase := time.Duration(0), random.IntN(30)
 	for ; len(queued)+len(streams) > 0; elapsed += tick {
 		if elapsed%time.Second == 0 {
-			s.step(time.Unix(1, 0).Add(elapsed), 4*time.Second)
+			s.step(time.Unix(1, 0).Add(elapsed), true, 4*time.Second)
 		}
 		for i := len(streams) - 1; i >= 0 && s.busy > s.limit(); i-- {
-			if st := streams[i]; g.isOverfull(s, uint64(st.stripe)) && m.bytes-st.left < m.bytes/shedBelow {
+			if st := streams[i]; g.isOverfull(s, uint64(st.stripe)) {
 				s.use(uint64(st.stripe), -1)
-				streams, queued = slices.Delete(streams, i, i+1), append(queued, st.stripe)
+				streams, queued = slices.Delete(streams, i, i+1), slices.Insert(queued, 0, st)
 			}
 		}
 		for _, level := range []Level{math.Floor, math.Ceil} {
 			room := g.anyRoom(s)
 			for i := 0; i < len(queued) && room; i++ {
-				if stripe := queued[i] % m.stripes; g.hasRoom(s, uint64(stripe), level) {
+				if stripe := queued[i].stripe; g.hasRoom(s, uint64(stripe), level) {
 					s.use(uint64(stripe), 1)
-					streams, queued = append(streams, &stripeStream{stripe, m.bytes, 0}), slices.Delete(queued, i, i+1)
+					streams, queued = append(streams, queued[i]), slices.Delete(queued, i, i+1)
 					i, room = i-1, g.anyRoom(s)
 				}
 			}

@@ -27,7 +27,6 @@ type Task struct {
 	Ranks      []*pb.Span
 	FromOthers bool // see pb.Task
 	Repairs    bool // it makes a missing copy
-	Yields     bool // it is a check of the store that a restore or a drain may interrupt
 	// Finish gets the final report, or nil if the task was cancelled or its node was lost.
 	Finish func(*pb.TaskReport)
 
@@ -42,7 +41,12 @@ type Task struct {
 	orphaned bool
 	ended    bool
 
+	use         Use
+	rateCap     int64
 	interrupted bool
+	heldSince   time.Time
+	heldFor     time.Duration // before that
+	resumed     time.Time
 }
 
 // ID is how reports name the task.
@@ -66,13 +70,16 @@ func (t *Task) Writing() bool { return t.Kind == pb.Task_DRAIN && (t.opened || t
 // Interrupted reports whether it was ended only to free its slot, which says nothing of its node or its file.
 func (t *Task) Interrupted() bool { return t.interrupted }
 
+// Held reports whether it is a drain that waits to get its slot back.
+func (t *Task) Held() bool { return !t.heldSince.IsZero() }
+
+// age returns for how long a task that is not held has had its slot.
+func (t *Task) age(now time.Time) time.Duration { return now.Sub(t.started) - t.heldFor }
+
 // Ended reports whether it is over.
 func (t *Task) Ended() bool { return t.ended }
 
 func (t *Task) Bundle() *pb.Bundle { return t.Checkpoint.Record.Bundles[t.Position] }
-
-// usesSlot reports whether the task counts against the store's slots.
-func (t *Task) usesSlot() bool { return t.Kind == pb.Task_DRAIN || t.Kind == pb.Task_CHECK_STORE }
 
 // mayWaitFor reports whether t may not have begun because its node is busy with other. Drains have a queue of their own.
 func (t *Task) mayWaitFor(other *Task) bool {
@@ -93,9 +100,9 @@ type Tasks struct {
 	turns    *slots // for readers
 	gateways gateways
 	readers  int // nodes that want the store for a restore
-	drain    Drain
+	offers   [uses][]func(Room)
+	using    [uses]int // slots
 	upkeep   upkeep
-	rateCap  int64
 	stalled  map[uint64]time.Duration // by bundle: how long its drains have stood still, in all, after they had begun to write
 }
 
@@ -114,7 +121,7 @@ func (ts *Tasks) All() []*Task { return ts.tasks }
 // Busy counts the store's slots that tasks use.
 func (ts *Tasks) Busy() int { return ts.slots.busy }
 
-// Start orders a task.
+// Start orders a task. One that needs a slot is started by a Room.
 func (ts *Tasks) Start(t *Task) {
 	ts.lastTask++
 	t.id, t.started, t.moved, t.orphaned = ts.confirmer.Token(ts.lastTask), ts.term.Now(), ts.term.Now(), !t.Node.Live()
@@ -132,7 +139,7 @@ func (ts *Tasks) End(t *Task, report *pb.TaskReport) {
 	t.ended = true
 	t.Node.Touch()
 	loadOf(t.Node).tasks = slices.DeleteFunc(loadOf(t.Node).tasks, func(other *Task) bool { return other == t })
-	if t.Kind == pb.Task_DRAIN && report.GetError() == "" {
+	if t.Kind == pb.Task_DRAIN && report.GetError() == "" && !t.Held() {
 		ts.slots.finish(t.started, ts.term.Now(), report.GetStoredBytes())
 	}
 	ts.useSlot(t, -1)
@@ -183,14 +190,15 @@ func (ts *Tasks) watchTask(t *Task) {
 	}
 	// The last bytes include a sync, which can take as long as the rest did. A prefetch
 	// shows progress only by whole shards, and nothing waits for it.
-	patience := cmp.Or(ts.term.Config().TaskStall, timing.TaskStall) + t.moved.Sub(t.started)
+	patience := cmp.Or(ts.term.Config().TaskStall, timing.TaskStall) + max(0, t.age(t.moved))
+	still := min(ts.term.Since(t.moved), ts.term.Since(t.resumed))
 	if t.Writing() { // a store may need longer still for one write or for the sync, so each try gets twice the time of the last
 		patience += ts.stalled[t.Bundle().Id]
 	}
 	// A node that is sending a part again gives up by itself, and to begin anew would only add to the store's load.
-	if t.Kind != pb.Task_STAGE && !t.ended && t.setback == "" && ts.term.Since(t.moved) > patience {
+	if t.Kind != pb.Task_STAGE && !t.ended && t.setback == "" && !t.Held() && still > patience {
 		if t.Writing() {
-			ts.stalled[t.Bundle().Id] += ts.term.Since(t.moved)
+			ts.stalled[t.Bundle().Id] += still
 		}
 		ts.End(t, &pb.TaskReport{Done: true, Error: "it made no progress"})
 	}
@@ -210,11 +218,14 @@ func (ts *Tasks) Rested(n *fleet.Node, kind pb.Task_Kind, most int) bool {
 // Order returns what a task's node is told.
 func (ts *Tasks) Order(t *Task) *pb.Task {
 	order := &pb.Task{Id: t.id, Kind: t.Kind, Source: ts.copies.Source(t.Checkpoint, t.Position), Ranks: t.Ranks, FromOthers: t.FromOthers}
-	if t.usesSlot() {
+	if t.use != noSlot {
 		order.StoreKey = ledger.BundleKey(t.Checkpoint.Dir, t.Position, t.Bundle().Id)
 	}
 	if t.Kind == pb.Task_DRAIN {
-		order.BytesPerS, order.Requests = ts.rateCap, uint32(t.requests)
+		order.BytesPerS, order.Requests = t.rateCap, uint32(t.requests)
+	}
+	if t.Held() {
+		order.BytesPerS = 1 // at which it sends nothing
 	}
 	return order
 }
