@@ -55,7 +55,7 @@ type flow struct {
 // rateWorld plays a site against the real leader.
 type rateWorld struct {
 	site
-	*story
+	s       *story
 	random  *rand.Rand
 	bundles []*pb.Bundle
 	links   []float64
@@ -64,7 +64,7 @@ type rateWorld struct {
 }
 
 func newRateWorld(t *testing.T, m site, seed uint64) *rateWorld {
-	w := &rateWorld{site: m, story: newStory(t), random: rand.New(rand.NewPCG(seed, 0)), changed: map[int]bool{}}
+	w := &rateWorld{site: m, s: newStory(t), random: rand.New(rand.NewPCG(seed, 0)), changed: map[int]bool{}}
 	for i := range m.nodes {
 		packed := int64(m.packed(i, w.random))
 		w.bundles = append(w.bundles, &pb.Bundle{
@@ -78,14 +78,14 @@ func newRateWorld(t *testing.T, m site, seed uint64) *rateWorld {
 func (w *rateWorld) stripeOf(node int) int { return node * w.stripes / w.nodes }
 
 func (w *rateWorld) allocate(name string, streams uint32) {
-	w.claim(name)
+	w.s.claim(name)
 	for i := range w.nodes {
-		hello := proto.CloneOf(w.hello)
+		hello := proto.CloneOf(w.s.hello)
 		hello.Name, hello.Domain, hello.Incarnation, hello.Gateway = fmt.Sprint(name, i), fmt.Sprint(i/32), w.random.Uint64(), uint64(w.stripeOf(i))
-		w.ups = append(w.ups, &pb.Up{Hello: hello, Report: &pb.Report{Usage: &pb.Usage{}}})
+		w.s.ups = append(w.s.ups, &pb.Up{Hello: hello, Report: &pb.Report{Usage: &pb.Usage{}}})
 	}
-	w.c.cat.Next.StoreStreams = streams
-	w.lead(w.c.cat)
+	w.s.c.cat.Next.StoreStreams = streams
+	w.s.lead(w.s.c.cat)
 	w.flows = nil
 }
 
@@ -96,30 +96,30 @@ func (w *rateWorld) shares() (drain, read float64) {
 		least += float64(b.PackedBytes) / w.rate / float64(w.stripes)
 	}
 	drain = least / w.drain().Seconds()
-	return drain, least / w.read(uint32(w.c.tasks.BestSlots())).Seconds()
+	return drain, least / w.read(uint32(w.s.c.tasks.BestSlots())).Seconds()
 }
 
 func (w *rateWorld) drain() time.Duration {
 	w.allocate("first", 0)
-	for i, up := range w.ups {
+	for i, up := range w.s.ups {
 		b := w.bundles[i]
 		up.Report.Runs = []*pb.RunReport{{
 			Id: "run1", Job: "job", Size: uint32(w.nodes), Ranks: b.Ranks, Connected: 1, Active: true, Attempts: []*pb.AttemptReport{{Seq: 1, Step: 1, Bundle: b}},
 		}}
-		for _, holder := range []*pb.Up{up, w.ups[(i+32)%w.nodes]} {
+		for _, holder := range []*pb.Up{up, w.s.ups[(i+32)%w.nodes]} {
 			holder.Report.Holdings = append(holder.Report.Holdings, &pb.Holding{Bundle: b.Id, Run: "run1", Seq: 1, Synced: true})
 		}
 	}
-	for deadline := w.now.Add(time.Minute); len(w.c.tasks.All()) == 0; w.pass(time.Second) {
-		require.True(w, w.now.Before(deadline), "no drain has begun")
+	for deadline := w.s.now.Add(time.Minute); len(w.s.c.tasks.All()) == 0; w.s.pass(time.Second) {
+		require.True(w.s, w.s.now.Before(deadline), "no drain has begun")
 	}
-	return w.play(w.followTasks, func() bool { return !slices.Contains(w.c.cat.Checkpoints[0].Written, false) }, false)
+	return w.play(w.followTasks, func() bool { return !slices.Contains(w.s.c.cat.Checkpoints[0].Written, false) }, false)
 }
 
 func (w *rateWorld) read(streams uint32) time.Duration {
 	w.allocate("second", streams)
-	w.pass(5 * time.Second)
-	for i, up := range w.ups {
+	w.s.pass(5 * time.Second)
+	for i, up := range w.s.ups {
 		up.Report.WantsStore, up.Report.WantedBytes, w.changed[i] = true, w.bundles[i].PackedBytes, true
 		w.flows = append(w.flows, &flow{node: i, stripe: w.stripeOf(i), bundle: w.bundles[i], left: float64(w.bundles[i].PackedBytes)})
 	}
@@ -127,10 +127,10 @@ func (w *rateWorld) read(streams uint32) time.Duration {
 }
 
 func (w *rateWorld) play(follow func(), over func() bool, reading bool) time.Duration {
-	began, phase := w.now, w.random.IntN(30)
-	for ; !over(); w.now = w.now.Add(w.tick) {
-		elapsed, speed := w.now.Sub(began), 1.0
-		require.Less(w, elapsed, 3*time.Hour)
+	began, phase := w.s.now, w.random.IntN(30)
+	for ; !over(); w.s.now = w.s.now.Add(w.tick) {
+		elapsed, speed := w.s.now.Sub(began), 1.0
+		require.Less(w.s, elapsed, 3*time.Hour)
 		if w.saves && !reading && (int(elapsed.Seconds())+phase)/15%2 == 1 {
 			speed = 1.0 / 3
 		}
@@ -141,9 +141,9 @@ func (w *rateWorld) play(follow func(), over func() bool, reading bool) time.Dur
 			continue
 		}
 		w.report(elapsed%time.Second == 0, reading)
-		w.step()
+		stepLeader(w.s)
 	}
-	return w.now.Sub(began)
+	return w.s.now.Sub(began)
 }
 
 // followTasks has the nodes obey their orders to drain.
@@ -153,17 +153,17 @@ func (w *rateWorld) followTasks() {
 		ordered[f.task] = f
 	}
 	w.flows = nil
-	for _, t := range w.c.tasks.All() {
+	for _, t := range w.s.c.tasks.All() {
 		if t.Ended() {
 			continue
 		}
-		f, order := ordered[t.ID()], w.c.tasks.Order(t)
+		f, order := ordered[t.ID()], w.s.c.tasks.Order(t)
 		if node := int(t.Node.Session() - 1); f == nil {
-			f = &flow{node: node, stripe: w.stripeOf(node), bundle: t.Bundle(), task: t.ID(), left: float64(t.Bundle().PackedBytes), begins: w.now.Add(w.latency)}
+			f = &flow{node: node, stripe: w.stripeOf(node), bundle: t.Bundle(), task: t.ID(), left: float64(t.Bundle().PackedBytes), begins: w.s.now.Add(w.latency)}
 		}
 		if f.requests = float64(cmp.Or(order.Requests, 8)); order.BytesPerS == 0 {
-			f.waited = w.now
-		} else if w.now.Sub(f.waited) > overhang {
+			f.waited = w.s.now
+		} else if w.s.now.Sub(f.waited) > overhang {
 			f.requests = 0
 		}
 		w.flows = append(w.flows, f)
@@ -173,9 +173,9 @@ func (w *rateWorld) followTasks() {
 // followTurns has them read while they may.
 func (w *rateWorld) followTurns() {
 	for _, f := range w.flows {
-		reads := float64(w.sent[w.ups[f.node].Hello.Name].GetOrders().GetStoreReads())
+		reads := float64(w.s.sent[w.s.ups[f.node].Hello.Name].GetOrders().GetStoreReads())
 		if f.requests == 0 && reads > 0 {
-			f.begins = w.now.Add(2 * w.latency) // for the index, and the first chunk
+			f.begins = w.s.now.Add(2 * w.latency) // for the index, and the first chunk
 		} else if reads == 0 && f.left > 0 {
 			f.left = min(float64(f.bundle.PackedBytes), f.left+f.requests*socketBytes)
 		}
@@ -188,7 +188,7 @@ func (w *rateWorld) move(speed float64) {
 	seconds, at := w.tick.Seconds(), make([][]*flow, w.stripes)
 	requests := func(f *flow) float64 { return min(f.requests, math.Ceil(f.left/partBytes)) }
 	for _, f := range w.flows {
-		if f.requests > 0 && f.left > 0 && !w.now.Before(f.begins) {
+		if f.requests > 0 && f.left > 0 && !w.s.now.Before(f.begins) {
 			f.limit = min(w.links[f.node]*speed, rawRate*float64(f.bundle.PackedBytes)/float64(f.bundle.Bytes), f.left/seconds)
 			at[f.stripe] = append(at[f.stripe], f)
 		}
@@ -205,7 +205,7 @@ func (w *rateWorld) move(speed float64) {
 			rate := min(f.limit, budget*own/clients)
 			budget, clients = budget-rate, clients-own
 			if f.left -= rate * seconds; f.left < 1 {
-				f.left, f.ends = 0, w.now.Add(time.Duration(float64(w.latency)*2*w.random.Float64()))
+				f.left, f.ends = 0, w.s.now.Add(time.Duration(float64(w.latency)*2*w.random.Float64()))
 			}
 		}
 	}
@@ -213,17 +213,17 @@ func (w *rateWorld) move(speed float64) {
 
 // report tells the leader of ends at once, and of progress at heartbeats.
 func (w *rateWorld) report(beat, reading bool) {
-	ended := func(f *flow) bool { return f.left == 0 && !w.now.Before(f.ends) }
+	ended := func(f *flow) bool { return f.left == 0 && !w.s.now.Before(f.ends) }
 	for _, f := range w.flows {
 		if ended(f) || beat && (f.requests > 0 || !reading) {
-			w.changed[f.node], w.ups[f.node].Report.Tasks = true, nil
+			w.changed[f.node], w.s.ups[f.node].Report.Tasks = true, nil
 		}
 	}
 	for _, f := range w.flows {
 		if !w.changed[f.node] {
 			continue
 		}
-		report, size := w.ups[f.node].Report, float64(f.bundle.PackedBytes)
+		report, size := w.s.ups[f.node].Report, float64(f.bundle.PackedBytes)
 		counted := max(f.counted, size-f.left)
 		if !reading && counted > 0 {
 			counted = max(f.counted, min(size, size-f.left+f.requests*socketBytes))
@@ -241,12 +241,12 @@ func (w *rateWorld) report(beat, reading bool) {
 	if reading {
 		w.flows = slices.DeleteFunc(w.flows, ended)
 	}
-	for i, up := range w.ups {
+	for i, up := range w.s.ups {
 		if w.changed[i] {
-			w.c.Report(uint64(i+1), proto.CloneOf(up), w.now)
+			w.s.c.Report(uint64(i+1), proto.CloneOf(up), w.s.now)
 		}
 	}
 	if clear(w.changed); beat {
-		w.c.Beat()
+		w.s.c.Beat()
 	}
 }

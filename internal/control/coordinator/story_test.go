@@ -84,12 +84,12 @@ func (s *story) pass(d time.Duration) {
 			s.c.Report(uint64(i+1), proto.CloneOf(up), s.now)
 		}
 		s.writeDrained()
-		s.step()
+		stepLeader(s)
 	}
 }
 
-// step is one of the leader's, with what the store and the nodes do at once.
-func (s *story) step() {
+// stepLeader makes one step, with what the store and the nodes do at once.
+func stepLeader(s *story) {
 	out := s.c.Step(s.now)
 	s.heir = cmp.Or(out.Heir, s.heir)
 	for _, down := range out.Downs {

@@ -124,8 +124,12 @@ plant last-call-taken-for-unmade control/coordinator/collect/unknown.go 's/h.Seq
 
 plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.ReadsBack(id))/& || g.co.shed[id] \&\& !g.soon(d)/' TestNoCopiesGoIfTheStoreCannotBeLookedAt
 
-plant read-back-bars-drains control/coordinator/tasks/admission.go 's/ts.readers += 1 - tasksOnly(n)/ts.readers += 1 - 0*tasksOnly(n)/' TestADrainBeginsBesideAReadBack
-plant read-back-never-yields control/coordinator/tasks/checks.go 's/if ts.slots.checks <= keep {/if true {/' TestTheJobsEndInterruptsAReadBackWhichThenResumes
+plant read-back-bars-drains control/coordinator/tasks/turns.go 's/if forRestore(n) {/if wants {/' TestADrainBeginsBesideAReadBack
+plant read-back-never-yields control/coordinator/tasks/queue.go 's/if ts.using.Verify.+ts.using.ReadBack. <= keep {/if true {/' TestTheJobsEndInterruptsAReadBackWhichThenResumes
+plant rewrite-waits-for-drain control/coordinator/tasks/queue.go 's/return u == Search || u == Rewrite/return false/' TestARewriteTakesADrainsSlotAtOnceAndGivesItBack
+plant restore-cancels-drain control/coordinator/tasks/queue.go 's/case t.done > 0 && /case false \&\& /' TestADrainKeepsItsWorkWhileARestoreReadsTheStore
+plant task-keeps-its-turn control/coordinator/tasks/turns.go 's/if slices.ContainsFunc(waiting, forRestore) {/if false {/' TestARestoresReaderTakesATasksTurn
+plant large-bundles-late control/coordinator/tasks/order.go 's/^const slack = .*/const slack = 0/' TestUnevenBundlesFillTheStore
 plant unread-called-intact control/coordinator/commands/series.go 's/subject != nil && !subject.missed ||/subject == nil || true ||/' TestAVerifyEndsBesideDrainsAndVouchesOnlyForWhatItHasRead
 plant pin-after-last-drain control/coordinator/commands/ending.go 's/if !d.ending {/if true {/' TestAfterTheLastDrainOnlyWhatIsDurableIsPinned
 plant read-backs-stop-saves control/coordinator/collect/gate.go 's/ || g.waiveReadBack()//' TestSavesGoOnInAnOutageWithThreeReadBacksWaiting
