@@ -2,8 +2,9 @@
 # Strikes a job on many real agents again and again, and gives Kedge's own share of each recovery: from the fault until every rank has its
 # bytes, less the launch. Noticing is by this script's clock, and the later stages by `kedge status`. It needs root.
 #
-#   NODES    agents in racks of 32, each with one rank of 16 KiB: 288. Three racks are spares. Allow a core for every 64.
+#   NODES    agents in racks of 32, each with one rank of 16 KiB: 288. 96 are spares, in one rack. Allow a core for every 64.
 #   FAULTS   in their order: "killed silent killed-rack silent-rack frozen". A silent node's packets are dropped, and a frozen one's kernel answers.
+#            "silent-leader-rack" and its like must follow the loss of a rack. They strike the leader, and the spares beside it that have taken that rack's place.
 #            With "late", two nodes stand still for a moment, so that the leader bears more silence from then on.
 # shellcheck disable=SC1091,SC2154 # like the script tests, it has their library and a directory of its own
 . "$(dirname "$0")/../lib/lib.sh" own-network local
@@ -40,8 +41,12 @@ for fault in ${FAULTS:-killed silent killed-rack silent-rack frozen}; do
     continue
   fi
   sleep "10.$RANDOM"
-  rack=$((rack + 1))
-  victims=$(ask status "'|'.join(n['hello']['name'] for n in j['nodes'] if n['hello']['domain'] == 'rack$rack')")
+  chosen="n['hello']['domain'] == 'rack$((++rack))'"
+  if [[ $fault == *leader* ]]; then
+    sleep "10.$RANDOM" # the nodes stand by the next
+    chosen="n['hello']['name'] == j['leader'] or n['connected'] and n['hello']['domain'] == 'rack$((working / 32))'"
+  fi
+  victims=$(ask status "'|'.join(n['hello']['name'] for n in j['nodes'] if $chosen)")
   [[ $fault == *-rack ]] || victims=${victims%%|*}
   mapfile -t pids < <(processes "$victims")
   [[ $fault != silent* ]] || power_cut "${pids[@]}" | nft -f -
