@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -31,16 +30,16 @@ func (r *runner) findPredecessor(ctx context.Context) error {
 	if r.chain.follows() {
 		return nil
 	} else if status := peek(ctx, r.Store); status != nil {
-		r.predecessor = status.Allocation // it may end before this one's agents are up
+		r.from = status.Allocation // it may end before this one's agents are up
 		return nil
 	}
 	entry, err := lastEntry(ctx, r.Store)
 	if err != nil || entry.GetAllocation() == "" {
-		r.TakeOver = err != nil
+		r.takesOver = err != nil
 		return err
 	}
 	fate, word := r.enquire(ctx, entry.Allocation)
-	r.predecessor, r.TakeOver = entry.Allocation, fate <= supervisor.Alive && word == supervisor.NoWord
+	r.from, r.takesOver = entry.Allocation, fate <= supervisor.Alive && word == supervisor.NoWord
 	return nil
 }
 
@@ -57,44 +56,6 @@ func lastEntry(ctx context.Context, location string) (entry *pb.Ledger, err erro
 		return err
 	})
 	return entry, err
-}
-
-// custody is status for a supervisor, which may have to wait while the job is with another allocation.
-func (r *runner) custody(ctx context.Context, away bool) (*pb.Status, error) {
-	status, err := r.poller.status(ctx)
-	if status == nil && (away || r.tenure > 0 && r.site.agents.gone()) { // another allocation may have finished the job, and gone
-		entry, _ := lastEntry(ctx, r.Store)
-		switch holder := entry.GetAllocation(); {
-		case holder == "" || holder == r.site.allocation:
-		case slices.Contains(entry.Handover.GetDonors(), r.site.allocation) && !r.hasFinished(ctx):
-		case away:
-			return &pb.Status{Epoch: entry.Epoch, Allocation: holder, MissedDonors: entry.MissedDonors}, nil
-		case entry.Epoch > uint64(r.tenure): // its agents would be started again, and find the store free
-			r.withdraw()
-			return nil, errReplaced
-		}
-	}
-	if r.tenure.endedBy(status, r.site.allocation) && !away && !facts.Donates(status, r.site.shape.Allocation) {
-		r.withdraw()
-		return nil, errReplaced
-	}
-	return status, err
-}
-
-func (r *runner) hasFinished(ctx context.Context) bool {
-	last, _ := r.lastNotice(ctx, timing.StoreRead)
-	return last.GetState() == jobstate.Finished
-}
-
-// heirsFate reports, of a job that has come back, whether a Slurm job may still run its model, and whether it has finished there.
-func (r *runner) heirsFate(ctx context.Context, h supervisor.History, status *pb.Status) (runs, finished bool) {
-	if h.Heir == "" || !facts.HeldBy(status, r.site.allocation) || status.Epoch == h.Last.GetEpoch() {
-		return false, false
-	}
-	fate, _ := r.enquire(ctx, h.Heir)
-	last, err := r.lastNotice(ctx, timing.StoreRead) // that it has stopped may be this one's own word
-	unknown := err != nil && !errors.Is(err, ledger.ErrDamaged)
-	return unknown || fate == supervisor.Alive && last.GetState() != jobstate.GaveUp, last.GetState() == jobstate.Finished
 }
 
 // awaitRelease keeps the agents until they have let the last allocation go, which would otherwise take the job back.
@@ -122,8 +83,7 @@ func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
 	defer cancel()
 	background.Go(func() { operator.Watch(ctx, r.Store, r.wake) })
 	r.guest = true
-	defer func() { r.guest, r.last = false, nil }()
-	lobby := supervisor.NewLobby(r.supervision(), r.site.shape, r.predecessor, r.chain.follows(), time.Now())
+	lobby := supervisor.NewLobby(r.site.supervision(), r.site.shape, r.from, r.chain.follows(), time.Now())
 	if r.site.keepers != "" {
 		lobby.FollowKeepers()
 	}
@@ -142,14 +102,13 @@ func (r *runner) awaitJob(ctx context.Context) (*Result, error) {
 		}
 		g.Now, g.Signals, g.AllocationEnd = time.Now(), r.signalsSoFar(), r.allocationEnd()
 		e := lobby.Decide(g)
-		r.predecessor = cmp.Or(lobby.From(), r.predecessor)
+		r.from = cmp.Or(lobby.From(), r.from)
 		for _, event := range e.Events {
 			r.emit(event)
 		}
 		if leaves := e.Result != nil || e.Err != nil; leaves && r.AsKeepers && holdsJob(ctx, r) {
 			return nil, nil //nolint:nilnil // it has the job
 		} else if e.Afresh {
-			r.TakeOver = false
 			return nil, errAfresh
 		} else if e.Enter || e.Result != nil || e.Err != nil {
 			return e.Result, e.Err
@@ -195,7 +154,7 @@ func announceOffer(ctx context.Context, r *runner, s supervisor.Supervisor, d su
 	word := post{state: jobstate.Stopped, reason: "handed over to " + d.HandOver.To, last: r.last, strays: s.LeavesStrays()}
 	if parting := s.History().Parting; parting != nil {
 		last.End()
-		word = partingPost(*parting, r.last, s)
+		word = partingPost(r, *parting, r.last, s)
 		_ = r.putOutputsInPlace(ctx, s.History().RunID, false, true) // it fails only for a job that has finished
 	}
 	word.offered, word.written = true, posted

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/pbs"
@@ -175,13 +175,14 @@ func (c *Config) storeIsWhole(ctx context.Context) (whole bool, err error) {
 }
 
 // leave gives the nodes back, once the site is closed. It takes what the run came to, and returns what Run is to report.
-func (r *runner) leave(ctx context.Context, result Result, err error) (Result, error) {
+func (e *ender) leave(ctx context.Context, result Result, err error) (Result, error) {
+	r := e.r
 	if r.member == nil {
 		return result, err
 	} else if errors.Is(err, errFinished) {
 		return Result{Outcome: Finished, Reason: err.Error()}, nil
 	} else if errors.Is(err, errHalted) {
-		return Result{Outcome: Stopped, Halted: true, Reason: err.Error()}, nil
+		return Result{Outcome: Stopped, Cause: ending.Halt, Reason: err.Error()}, nil
 	}
 	var down []string
 	for name, n := range facts.ByName(r.last) {
@@ -200,7 +201,7 @@ func (r *runner) leave(ctx context.Context, result Result, err error) (Result, e
 			if err != nil {
 				return err
 			}
-		} else if result.Halted {
+		} else if r.halt().Heard() || result.Cause == ending.Halt {
 			if err := r.member.Halt(ctx); err != nil {
 				return err
 			}
@@ -222,16 +223,17 @@ func (r *runner) leave(ctx context.Context, result Result, err error) (Result, e
 
 // mayRequeue waits until no other member works, and reports whether the requeue falls to this one.
 // It also does once Slurm has begun to end the allocation, when there is nothing left to cut short.
-func (r *runner) mayRequeue(ctx context.Context, reason string) bool {
+func (e *ender) mayRequeue(ctx context.Context, reason string) bool {
+	r := e.r
 	for told := false; r.member != nil; told = true {
 		limited, cancel := context.WithTimeout(ctx, waits.JoinWait)
 		granted, working, err := r.member.AskToRequeue(limited)
 		cancel()
-		end := r.site.limit.End()
+		end := r.slurmJob.Load().Tracker().End()
 		switch {
 		case err == nil && working == 0:
 			return granted
-		case !end.IsZero() && time.Now().After(end) && slices.Contains(r.signalsSoFar(), os.Signal(syscall.SIGTERM)):
+		case !end.IsZero() && time.Now().After(end) && e.hasTerm():
 			return true
 		case !told:
 			r.emit(Event{Kind: "wait", Text: "waiting for the other members to end before the Slurm job is requeued: " + reason})

@@ -27,8 +27,8 @@ var (
 )
 
 // readFile checks every key in the file, whichever command it is for, so that a
-// misspelt one shows at once.
-func readFile(path string, root *cobra.Command) (map[key]setting, error) {
+// misspelt one shows at once. With the first error it returns the other lines' settings.
+func readFile(path string, root *cobra.Command) (_ map[key]setting, first error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "read the config file: %w; correct --%s or %s", err, fileFlag, fileVariable)
@@ -39,14 +39,14 @@ func readFile(path string, root *cobra.Command) (map[key]setting, error) {
 	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
 	for number := 1; lines.Scan(); number++ {
 		origin := fmt.Sprintf("%s:%d", path, number)
-		if err := p.line(strings.TrimSpace(lines.Text()), origin); err != nil {
-			return nil, errcode.New(errcode.Invalid, "%s: %w", origin, err)
+		if err := p.line(strings.TrimSpace(lines.Text()), origin); err != nil && first == nil {
+			first = errcode.New(errcode.Invalid, "%s: %w", origin, err)
 		}
 	}
-	if err := lines.Err(); err != nil {
+	if err := lines.Err(); err != nil && first == nil {
 		return nil, errcode.New(errcode.Invalid, "read the config file %s: %w; give a text file of `key = value` lines", path, err)
 	}
-	return p.settings, nil
+	return p.settings, first
 }
 
 type parser struct {
@@ -84,7 +84,9 @@ func (p *parser) line(text, origin string) error {
 		return errors.New("a semicolon after a space may begin a comment or a second command; put the whole command in quotes, and any comment after them")
 	}
 	value, err := parseValue(match[2])
-	p.settings[k] = setting{value, origin}
+	if err == nil {
+		p.settings[k] = setting{value, origin}
+	}
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )
@@ -92,7 +93,7 @@ func (s *supervisor) replaced() {
 		s.fail("its run was ended by a command, another run or a restart of the cluster, and could save nothing more", false)
 		return
 	}
-	s.out.Result = &Result{Outcome: GaveUp, Launches: s.launches, Ousted: true,
+	s.out.Result = &Result{Outcome: GaveUp, Launches: s.launches, Place: ending.Ousted,
 		Reason: fmt.Sprintf("another `kedge run` has taken over this store as %s; give each job a store of its own", s.Status.Run.Id)}
 }
 
@@ -192,7 +193,7 @@ func (s *supervisor) fail(cause string, crash bool) {
 	if node != "" && hadSpares && worthAnother {
 		s.court.EvictStranded()
 		s.court.announce()
-		s.end(Result{Outcome: Stopped, Starved: true, Requeue: true, Reason: fmt.Sprintf("%s, beginning on %s, for which no spare is left", loop, node)})
+		s.end(stoppedBy(ending.Nodes, "%s, beginning on %s, for which no spare is left", loop, node))
 		return
 	} else if node != "" && hadSpares {
 		cause += fmt.Sprintf(". The failures began on %s, which no spare could replace", node)

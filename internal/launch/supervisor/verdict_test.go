@@ -230,17 +230,6 @@ func TestASaveThatStandsStillDoesNotKeepAFinishedJobPastItsDeadline(t *testing.T
 	w.wantEnd(Stopped, "not saved by the deadline")
 }
 
-func TestASaveThatEndsInTheLastDrainEarnsTheRequeue(t *testing.T) {
-	w := newWorld(t, 2, Config{Deadline: start.Add(time.Hour)})
-	w.pass(time.Hour)
-	w.outcome.CreditLastSave()
-	require.False(t, w.outcome.Requeue)
-	w.outcome.Durable = &pb.CheckpointInfo{Id: 1}
-	w.outcome.CreditLastSave()
-	require.True(t, w.outcome.Requeue)
-	require.NotContains(t, w.outcome.Reason, "saved no checkpoint")
-}
-
 func TestAJobOnAllNodesWaitsForANewLeaderToHearOfThem(t *testing.T) {
 	for _, spares := range []int{0, 2} {
 		s := newSupervisor(Config{NodeWait: time.Hour, Spares: spares}, Shape{}, runPrefix+"a", start)
@@ -254,14 +243,5 @@ func TestAJobOnAllNodesWaitsForANewLeaderToHearOfThem(t *testing.T) {
 		d = s.Decide(Observation{Now: start.Add(time.Second), Status: &pb.Status{Nodes: nodes}})
 		require.NotNil(t, d.Launch)
 		require.Len(t, d.Launch.Nodes, len(nodes)-spares)
-	}
-}
-
-func TestAJobThatIsLeftUndrainedIsRequeuedOnlyIfTheStoreGained(t *testing.T) {
-	for durable, requeued := range map[uint64]bool{1: false, 2: true} {
-		r := Result{Outcome: Finished, began: &pb.CheckpointInfo{Id: 1}}
-		r.LeaveUndrained(os.ErrDeadlineExceeded, &pb.Status{Checkpoints: []*pb.CheckpointInfo{{Id: durable, State: "durable", Candidate: true}, {Id: 3, State: "saved", Candidate: true}}})
-		require.Equal(t, Stopped, r.Outcome)
-		require.Equal(t, requeued, r.Requeue)
 	}
 }

@@ -37,7 +37,7 @@ func fate(s *supervisor, r *Result) string {
 	if r == nil {
 		return fmt.Sprintf("phase %d after %d launches and %d crashes, on %q, heir %q", s.phase, s.launches, s.crashes, s.layout.slots, s.custody.to)
 	}
-	return fmt.Sprintf("status %d after %d launches, requeue %t, elsewhere %t", r.Outcome, r.Launches, r.Requeue, r.Elsewhere)
+	return fmt.Sprintf("status %d after %d launches, requeue %t, elsewhere %t", r.Outcome, r.Launches, r.wantsAnother(), r.Place.IsElsewhere())
 }
 
 // withholdEach returns how many statuses it has withheld.
