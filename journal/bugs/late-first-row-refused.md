@@ -1,13 +1,13 @@
 # A checkpoint before the first row is refused
 
-Script: `test/privileged/outputs/late-first-row-refused.sh`. A model found it.
+Script: `test/privileged/outputs/late-first-row-refused.sh`, which is expected to fail. A model found it.
 
 **How it shows.** A Fortran model opens its `--output` for each row, and takes a checkpoint before its first row. That call is refused, and the job ends with 70 without having saved.
 
 **Cause.** The library lets a rank wait for its first row only if the restored checkpoint already has rows.
 
-**Fix.** A rank may also wait while the file is missing, or is the empty one that Kedge has made to hide it. The writer is judged at the first call after the file has come. An empty file that another has made is still refused, since `srun` or a pipe may hold its rows.
+**The attempt** (16b2731a) let a rank wait while the file was missing, and the script passed. But `--output mean`, for a model that writes `means`, was then no longer refused. That job repeats its rows after each resume, with status 0, which is worse than an early refusal. So we took the fix out.
 
-**Test.** The script, which failed before the fix.
+**Why no fix is safe.** At the first checkpoint the two jobs look alike: the named file is missing, and the rank has other files of its own. One needs a save, and the other a refusal. Comparing names would be a guess, and a check at the job's end comes 76 days late.
 
-**Cost.** A misspelt `--output` is no longer refused at the first checkpoint, since it looks like a file whose first row is still to come. A rehearsal shows the repeated rows of the real file.
+**The way on,** which the refusal now names, is to open the file once before the first checkpoint. `test/privileged/outputs/misspelt-output-refused.sh` shows that this works, and that a misspelt name is refused.
