@@ -19,4 +19,6 @@ The leader looks at a job with no ranks once a second at most, and works out not
 
 **Leaving together.** All agents get the same word in the same step, and wait one second so that it has reached the last. Each passes "abandoned" on to the next leader, which need not count again. A leader that cannot tell undoes nothing.
 
+**A wrong guess.** The first version had the agents of a frozen heir leave as soon as they could, and `recall-fails-on-slow-store.sh` failed. The old allocation could no longer ask for the job back, and took 85 s to claim it. Before, the same slow store had delayed the agents' questions. They now stay while a donor's rope holds, and at most for the minute in which nothing moves.
+
 **What is left.** An agent that has no session at that moment misses the word. If it has a disk, it leaves a minute after it has started a cluster of its own, or sooner if the job's command is given again. An agent in a lobby holds nothing, and now leaves as soon as its rope is cut.

@@ -36,6 +36,10 @@ func (d *Desk) stepWindUp(answered bool) {
 		return
 	}
 	departures.Answer = &pb.WindUp{Launcher: d.judgeLauncher(), Work: d.judgeWork(answered), Leader: d.term.Config().Hello.Name}
+	// The donors' `kedge run` is about to ask for the job back, which on a slow store is much quicker than for them to claim it.
+	if a := departures.Answer; a.Launcher == pb.WindUp_LOST && a.Work == pb.WindUp_IDLE && departures.DonorHolds() {
+		a.Work = pb.WindUp_DRAIN
+	}
 	departures.Answer.DurableStep, departures.Answer.Stuck = d.windUp.step, departures.Stuck()
 }
 

@@ -36,6 +36,11 @@ func (d *Departures) AllRopesLost() bool {
 	return !slices.ContainsFunc(d.fleet.Live(), holds) && slices.ContainsFunc(d.fleet.Live(), lost)
 }
 
+// DonorHolds reports whether the job was handed over by an allocation that still hears from its own `kedge run`.
+func (d *Departures) DonorHolds() bool {
+	return d.fleet.cat.HasDonors() && slices.ContainsFunc(d.fleet.Heard(), func(n *Node) bool { return n.Hello().Tethered && d.leaving[n] == nil })
+}
+
 // Abandoned reports whether a leader has told any of them that `kedge run` is lost.
 func (d *Departures) Abandoned() bool {
 	return slices.ContainsFunc(d.fleet.Live(), func(n *Node) bool { return d.leaving[n].GetAbandoned() })
