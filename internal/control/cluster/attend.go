@@ -24,9 +24,9 @@ type attendant struct {
 	stop  context.CancelCauseFunc
 	pulse pulse
 	outbox
-	hungUp   atomic.Bool
-	heardAt  atomic.Pointer[time.Time]
-	copyPace atomic.Uint32 // as bits, which sort as the floats do
+	hungUp              atomic.Bool
+	heardAt             atomic.Pointer[time.Time]
+	copyPace, copyBytes atomic.Uint32 // as bits, which sort as the floats do
 }
 
 // attend begins a session, which lasts until its link fails or the term ends.
@@ -99,6 +99,7 @@ func (l *leader) hear(id uint64, a *attendant, up *pb.Up) {
 	a.heardAt.Store(new(time.Now()))
 	if up.Answer {
 		a.copyPace.Store(math.Float32bits(up.CopyPace))
+		a.copyBytes.Store(math.Float32bits(up.CopyBytes))
 	}
 	if up.Report != nil {
 		// The step that follows the heartbeat takes in all the answers at once.
@@ -173,7 +174,7 @@ func (l *leader) heartbeat() *pb.Down {
 
 // sendHeartbeats is all that wakes an idle cluster. Every node hears one on the beat, and answers.
 func (l *leader) sendHeartbeats() {
-	var copyPace float32
+	var copyPace, copyBytes float32
 	for count := time.Duration(1); ; count++ {
 		pace := l.pace()
 		select {
@@ -182,7 +183,7 @@ func (l *leader) sendHeartbeats() {
 		case <-l.era.member.Clock.After(pace.Heartbeat):
 		}
 		down := l.heartbeat()
-		down.CopyPace, down.WantsReport = copyPace, count%(pace.Report()/pace.Heartbeat) == 0
+		down.CopyPace, down.CopyBytes, down.WantsReport = copyPace, copyBytes, count%(pace.Report()/pace.Heartbeat) == 0
 		select {
 		case <-l.answered: // too late for the last heartbeat
 		default:
@@ -207,7 +208,8 @@ func (l *leader) sendHeartbeats() {
 		}
 		l.unanswered.Store(0)
 		l.queue(func(time.Time) { l.coordinator.Beat() }, !l.maySkipStep())
-		copyPace = l.medianCopyPace()
+		copyPace = l.median(func(a *attendant) uint32 { return a.copyPace.Load() })
+		copyBytes = l.median(func(a *attendant) uint32 { return a.copyBytes.Load() })
 	}
 }
 
@@ -232,18 +234,18 @@ func (l *leader) inTurn() []*attendant {
 	return turns
 }
 
-// medianCopyPace returns the quicker of two middle ones, and 0 until two nodes have one.
-func (l *leader) medianCopyPace() float32 {
-	var paces []uint32
+// median returns the lower of two middle figures, and 0 until two nodes have one.
+func (l *leader) median(bits func(*attendant) uint32) float32 {
+	var figures []uint32
 	l.mu.Lock()
 	for _, a := range l.sessions {
-		if pace := a.copyPace.Load(); pace != 0 {
-			paces = append(paces, pace)
+		if figure := bits(a); figure != 0 {
+			figures = append(figures, figure)
 		}
 	}
 	l.mu.Unlock()
-	if slices.Sort(paces); len(paces) < 2 {
+	if slices.Sort(figures); len(figures) < 2 {
 		return 0
 	}
-	return math.Float32frombits(paces[(len(paces)-1)/2])
+	return math.Float32frombits(figures[(len(figures)-1)/2])
 }

@@ -44,8 +44,8 @@ type testCluster struct {
 	*testing.T
 	store       store.Store
 	secure      *tls.Config
-	compare     func(float64) float64 // for the next member
-	nodes       uint32                // likewise
+	compare     func(pace, bytes float64) (float64, float64) // for the next member
+	nodes       uint32                                       // likewise
 	heartbeatMs int64
 }
 
@@ -92,18 +92,18 @@ func TestAClusterFormsOnAStoreWhoseSyncsOutlastALease(t *testing.T) {
 	}
 }
 
-func TestNodesHearTheMedianOfTheirPaces(t *testing.T) {
+func TestNodesHearTheMediansOfTheirPacesAndSizes(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
 	var heard atomic.Value
 	for name, pace := range map[string]float64{"spare": 0, "quick": 1, "usual": 2, "slow": 30} {
-		c.compare = func(median float64) float64 {
+		c.compare = func(medianPace, medianBytes float64) (float64, float64) {
 			if pace == 0 {
-				heard.Store(median)
+				heard.Store([2]float64{medianPace, medianBytes})
 			}
-			return pace
+			return pace, 100 * pace
 		}
 		c.start(name, new(tick.Clock))
 	}
-	require.Eventually(t, func() bool { return heard.Load() == 2.0 }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return heard.Load() == [2]float64{2, 200} }, time.Minute, 10*time.Millisecond)
 }

@@ -39,9 +39,9 @@ type Config struct {
 	TakeOver bool         // as in epoch.Watcher
 	Dir      string       // where commit records are kept; empty on a diskless node
 	Clock    *tick.Clock  // which it keeps with the leader's, and which the others follow while it leads; nil for tick.Job
-	// Compare, if set, is called at each heartbeat with the median of what it has returned on all nodes: the
-	// seconds a byte of their copies to partners. Each is 0 if there is none. It must not block.
-	Compare func(median float64) (own float64)
+	// Compare, if set, is called at each heartbeat with the medians of what it has returned on all nodes: the
+	// seconds a byte of their copies to partners, and the sizes of those. Each is 0 if there is none. It must not block.
+	Compare func(pace, bytes float64) (ownPace, ownBytes float64)
 	// Widen, if set, gives the process all of its threads until end.
 	Widen func() (end func())
 	Log   *slog.Logger

@@ -135,7 +135,8 @@ func (s *session) answer(heartbeat *pb.Down) error {
 		up = s.report()
 	}
 	if up.Answer = true; s.Compare != nil {
-		up.CopyPace = float32(s.Compare(float64(heartbeat.CopyPace)))
+		pace, bytes := s.Compare(float64(heartbeat.CopyPace), float64(heartbeat.CopyBytes))
+		up.CopyPace, up.CopyBytes = float32(pace), float32(bytes)
 	}
 	return s.link.Send(up)
 }

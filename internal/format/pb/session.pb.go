@@ -31,19 +31,20 @@ type Up struct {
 	Inherited     []*Record              `protobuf:"bytes,3,rep,name=inherited,proto3" json:"inherited,omitempty"` // the records kept from earlier epochs
 	Failed        string                 `protobuf:"bytes,4,opt,name=failed,proto3" json:"failed,omitempty"`       // the leader that the node has just lost
 	Report        *Report                `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
-	Records       []uint64               `protobuf:"varint,6,rep,packed,name=records,proto3" json:"records,omitempty"`              // kept here; synced, unless the node is diskless or says otherwise
-	Unsynced      bool                   `protobuf:"varint,12,opt,name=unsynced,proto3" json:"unsynced,omitempty"`                  // some of those are only in memory, as its disk hangs or fails
-	Fence         uint64                 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`                         // the highest run number that the node has been told
-	Confirm       uint64                 `protobuf:"fixed64,8,opt,name=confirm,proto3" json:"confirm,omitempty"`                    // echoes Down.confirm
-	Paused        bool                   `protobuf:"varint,14,opt,name=paused,proto3" json:"paused,omitempty"`                      // it has stood still for longer than a lease, and has not read the store since
-	Notices       *Notices               `protobuf:"bytes,9,opt,name=notices,proto3" json:"notices,omitempty"`                      // kept here, as records are
-	Lineage       *Lineage               `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`                     // of the run that fence names; only in the first message
-	Answer        bool                   `protobuf:"varint,11,opt,name=answer,proto3" json:"answer,omitempty"`                      // to a heartbeat, so its report has no news
-	CopyPace      float32                `protobuf:"fixed32,13,opt,name=copy_pace,json=copyPace,proto3" json:"copy_pace,omitempty"` // in an answer: the seconds a byte of its latest copy to a partner, so far
-	Successor     bool                   `protobuf:"varint,140,opt,name=successor,proto3" json:"successor,omitempty"`               // with hello: its allocation has yet to get the job
-	Changes       *UpChanges             `protobuf:"bytes,160,opt,name=changes,proto3" json:"changes,omitempty"`                    // if set, it stands for records and the report's holdings
-	Bringing      uint32                 `protobuf:"varint,161,opt,name=bringing,proto3" json:"bringing,omitempty"`                 // with hello: so many messages follow that have only a part of inherited
-	Standby       bool                   `protobuf:"varint,162,opt,name=standby,proto3" json:"standby,omitempty"`                   // alone: the link will be silent until the node needs a new leader
+	Records       []uint64               `protobuf:"varint,6,rep,packed,name=records,proto3" json:"records,omitempty"`                 // kept here; synced, unless the node is diskless or says otherwise
+	Unsynced      bool                   `protobuf:"varint,12,opt,name=unsynced,proto3" json:"unsynced,omitempty"`                     // some of those are only in memory, as its disk hangs or fails
+	Fence         uint64                 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`                            // the highest run number that the node has been told
+	Confirm       uint64                 `protobuf:"fixed64,8,opt,name=confirm,proto3" json:"confirm,omitempty"`                       // echoes Down.confirm
+	Paused        bool                   `protobuf:"varint,14,opt,name=paused,proto3" json:"paused,omitempty"`                         // it has stood still for longer than a lease, and has not read the store since
+	Notices       *Notices               `protobuf:"bytes,9,opt,name=notices,proto3" json:"notices,omitempty"`                         // kept here, as records are
+	Lineage       *Lineage               `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`                        // of the run that fence names; only in the first message
+	Answer        bool                   `protobuf:"varint,11,opt,name=answer,proto3" json:"answer,omitempty"`                         // to a heartbeat, so its report has no news
+	CopyPace      float32                `protobuf:"fixed32,13,opt,name=copy_pace,json=copyPace,proto3" json:"copy_pace,omitempty"`    // in an answer: the seconds a byte of its latest copy to a partner, so far
+	CopyBytes     float32                `protobuf:"fixed32,15,opt,name=copy_bytes,json=copyBytes,proto3" json:"copy_bytes,omitempty"` // and the size of that copy
+	Successor     bool                   `protobuf:"varint,140,opt,name=successor,proto3" json:"successor,omitempty"`                  // with hello: its allocation has yet to get the job
+	Changes       *UpChanges             `protobuf:"bytes,160,opt,name=changes,proto3" json:"changes,omitempty"`                       // if set, it stands for records and the report's holdings
+	Bringing      uint32                 `protobuf:"varint,161,opt,name=bringing,proto3" json:"bringing,omitempty"`                    // with hello: so many messages follow that have only a part of inherited
+	Standby       bool                   `protobuf:"varint,162,opt,name=standby,proto3" json:"standby,omitempty"`                      // alone: the link will be silent until the node needs a new leader
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +173,13 @@ func (x *Up) GetAnswer() bool {
 func (x *Up) GetCopyPace() float32 {
 	if x != nil {
 		return x.CopyPace
+	}
+	return 0
+}
+
+func (x *Up) GetCopyBytes() float32 {
+	if x != nil {
+		return x.CopyBytes
 	}
 	return 0
 }
@@ -379,6 +387,7 @@ type Down struct {
 	WantsReport   bool                   `protobuf:"varint,22,opt,name=wants_report,json=wantsReport,proto3" json:"wants_report,omitempty"` // in a heartbeat: from every node that has a run
 	LeewayMs      int64                  `protobuf:"varint,20,opt,name=leeway_ms,json=leewayMs,proto3" json:"leeway_ms,omitempty"`          // in a heartbeat: how much longer to bear silence, as the network is slow
 	CopyPace      float32                `protobuf:"fixed32,23,opt,name=copy_pace,json=copyPace,proto3" json:"copy_pace,omitempty"`         // in a heartbeat: the median of the nodes' answers
+	CopyBytes     float32                `protobuf:"fixed32,24,opt,name=copy_bytes,json=copyBytes,proto3" json:"copy_bytes,omitempty"`      // likewise
 	Redirect      string                 `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	Refused       string                 `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
 	Claiming      bool                   `protobuf:"varint,13,opt,name=claiming,proto3" json:"claiming,omitempty"` // with no leader: this agent is busy writing its claim to the store
@@ -466,6 +475,13 @@ func (x *Down) GetLeewayMs() int64 {
 func (x *Down) GetCopyPace() float32 {
 	if x != nil {
 		return x.CopyPace
+	}
+	return 0
+}
+
+func (x *Down) GetCopyBytes() float32 {
+	if x != nil {
+		return x.CopyBytes
 	}
 	return 0
 }
@@ -1045,7 +1061,7 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\"\xb5\x04\n" +
+	"node.proto\x1a\x0eoperator.proto\"\xd4\x04\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
@@ -1062,6 +1078,8 @@ const file_session_proto_rawDesc = "" +
 	" \x01(\v2\x0e.kedge.LineageR\alineage\x12\x16\n" +
 	"\x06answer\x18\v \x01(\bR\x06answer\x12\x1b\n" +
 	"\tcopy_pace\x18\r \x01(\x02R\bcopyPace\x12\x1d\n" +
+	"\n" +
+	"copy_bytes\x18\x0f \x01(\x02R\tcopyBytes\x12\x1d\n" +
 	"\tsuccessor\x18\x8c\x01 \x01(\bR\tsuccessor\x12+\n" +
 	"\achanges\x18\xa0\x01 \x01(\v2\x10.kedge.UpChangesR\achanges\x12\x1b\n" +
 	"\bbringing\x18\xa1\x01 \x01(\rR\bbringing\x12\x19\n" +
@@ -1075,14 +1093,16 @@ const file_session_proto_rawDesc = "" +
 	"\alasting\x18\x02 \x01(\v2\x10.kedge.IDChangesR\alasting\";\n" +
 	"\tIDChanges\x12\x14\n" +
 	"\x05added\x18\x01 \x03(\x06R\x05added\x12\x18\n" +
-	"\aremoved\x18\x02 \x03(\x06R\aremoved\"\x80\x05\n" +
+	"\aremoved\x18\x02 \x03(\x06R\aremoved\"\x9f\x05\n" +
 	"\x04Down\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x15\n" +
 	"\x06lag_ms\x18\x15 \x01(\x03R\x05lagMs\x12!\n" +
 	"\fwants_report\x18\x16 \x01(\bR\vwantsReport\x12\x1b\n" +
 	"\tleeway_ms\x18\x14 \x01(\x03R\bleewayMs\x12\x1b\n" +
-	"\tcopy_pace\x18\x17 \x01(\x02R\bcopyPace\x12\x1a\n" +
+	"\tcopy_pace\x18\x17 \x01(\x02R\bcopyPace\x12\x1d\n" +
+	"\n" +
+	"copy_bytes\x18\x18 \x01(\x02R\tcopyBytes\x12\x1a\n" +
 	"\bredirect\x18\x03 \x01(\tR\bredirect\x12\x18\n" +
 	"\arefused\x18\x04 \x01(\tR\arefused\x12\x1a\n" +
 	"\bclaiming\x18\r \x01(\bR\bclaiming\x12\x1a\n" +

@@ -27,9 +27,19 @@ type Habits struct {
 	grace  time.Duration
 	outrun map[string]time.Time // when a hedge last beat each partner
 
-	latest, others atomic.Uint64 // paces, as bits
-	led            atomic.Bool   // a leader gathers them
+	lastSave time.Duration // how long that took; 0 before the first
+
+	own, others latest
+	led         atomic.Bool // a leader gathers them
 }
+
+// latest is the pace and the size of a node's latest bundle, or the medians of all nodes'.
+type latest struct{ pace, bytes figure }
+
+type figure struct{ bits atomic.Uint64 }
+
+func (f *figure) get() float64  { return math.Float64frombits(f.bits.Load()) }
+func (f *figure) set(v float64) { f.bits.Store(math.Float64bits(v)) }
 
 // NewHabits starts out patient: the first push pays for handshakes and for the partner's buffers.
 func NewHabits() *Habits { return &Habits{grace: 4 * leastGrace, outrun: map[string]time.Time{}} }
@@ -38,12 +48,39 @@ func (h *Habits) shuns(partner string, now time.Time) bool {
 	return now.Sub(h.outrun[partner]) < shunFor
 }
 
-// Compare takes the median of the nodes' latest paces, and returns this node's. Each is 0 if
-// there is none yet. Unlike the rest of this package, it may be called from any goroutine.
-func (h *Habits) Compare(median float64) (own float64) {
-	h.others.Store(math.Float64bits(median))
+// Compare takes the medians of the nodes' latest paces and sizes, and returns this node's. Each is 0 if
+// there is none yet. It and Streams may be called from any goroutine.
+func (h *Habits) Compare(pace, bytes float64) (ownPace, ownBytes float64) {
+	h.others.pace.set(pace)
+	h.others.bytes.set(bytes)
 	h.led.Store(true)
-	return math.Float64frombits(h.latest.Load())
+	return h.own.pace.get(), h.own.bytes.get()
+}
+
+// mostWeight bounds the streams of a large bundle, as a multiple of the usual.
+const mostWeight = 3
+
+// Streams returns how many a bundle of so many bytes gets, where one of the median size gets usual. TCP shares a link
+// by streams, so the bundles on it then end together. With equal shares the largest would be left to go on alone, at its own link's rate.
+func (h *Habits) Streams(usual int, bytes int64) int {
+	median := h.others.bytes.get()
+	if median == 0 {
+		return usual
+	}
+	return max(usual, int(math.Round(float64(usual)*min(mostWeight, float64(bytes)/median))))
+}
+
+// smallWait is the share of the last save for which the smallest bundles leave the links to the largest.
+const smallWait = 0.0
+
+func (h *Habits) headStart(bytes int64) time.Duration {
+	return time.Duration(float64(h.lastSave) * smallWait * max(0, 1-float64(bytes)/max(1, 2*h.others.bytes.get())))
+}
+
+// othersTime returns how long most nodes' pushes are taking, or 0. It is no longer than the last save, since their partners may be slow too.
+func (h *Habits) othersTime() time.Duration {
+	took := time.Duration(h.others.pace.get() * h.others.bytes.get() * float64(time.Second))
+	return min(took, cmp.Or(h.lastSave, took))
 }
 
 // usual returns the pace to expect of a healthy partner, so long into a save.
@@ -52,13 +89,13 @@ func (h *Habits) usual(age time.Duration) float64 {
 	if h.led.Load() && age < othersWait {
 		unknown = slowestPace
 	}
-	return cmp.Or(h.pace, math.Float64frombits(h.others.Load()), unknown)
+	return cmp.Or(h.pace, h.others.pace.get(), unknown)
 }
 
 func (h *Habits) notePace(took time.Duration, bytes int64) {
 	pace := took.Seconds() / float64(max(1, bytes))
 	h.pace = (2*cmp.Or(h.pace, pace) + pace) / 3
-	h.latest.Store(math.Float64bits(pace))
+	h.own.pace.set(pace)
 }
 
 // noteAttempt learns from an attempt's pushes, oldest first. A hedge that was no

@@ -9,23 +9,38 @@ const (
 	// A push may take leastGrace before it is called slow, and up to mostGrace while hedges do not pay.
 	leastGrace = 100 * time.Millisecond
 	mostGrace  = 10 * time.Second
+	// Bytes that move only on a beat are judged after leastBeats.
+	leastBeats = 4
 	// mostStuck is how long a push that has done little may deliver nothing before it is slow, whatever the grace.
 	mostStuck = 3 * time.Second
-	// hedgeTrial is how long a hedge runs before it is compared with its rival.
-	hedgeTrial = time.Second
+	// A push is worth a hedge if it still needs hedgeFactor times what that would.
+	hedgeFactor = 2
 )
 
 // isSlow judges a push that has sent some of total bytes in busy, where
 // another partner would take afresh for all of them.
 func isSlow(sent, total int64, busy, afresh, grace time.Duration) bool {
-	if busy > 4*afresh+5*grace {
-		return true
-	}
 	if busy < grace || busy < afresh/4 || sent == 0 && busy < afresh {
 		return false
 	}
 	remaining := busy.Seconds() * float64(total-sent) / float64(max(sent, 1))
-	return remaining > 3*afresh.Seconds()
+	return remaining > hedgeFactor*afresh.Seconds()
+}
+
+// holdsUp reports whether such a push will end well after those of most nodes, which take others. If not, the save
+// does not wait for it. While a hedge would still end with those, there is time to see whether it picks up.
+func holdsUp(sent, total int64, busy, afresh, others time.Duration) bool {
+	return busy+afresh >= others && busy.Seconds()*float64(total) > leastGain*others.Seconds()*float64(sent)
+}
+
+// isOverdue judges a push that began too well for isSlow. It has more left than it sent in its last lap, or is never confirmed.
+func (p *Push) isOverdue(total int64, afresh, grace time.Duration) bool {
+	if p.busy-p.lap.busy < max(afresh, grace) {
+		return false
+	}
+	moved := p.Sent - p.lap.sent
+	p.lap.busy, p.lap.sent = p.busy, p.Sent
+	return p.busy > 3*afresh+5*grace && total-p.Sent >= hedgeFactor*moved
 }
 
 // isStuck judges a push that has delivered nothing for a while. On a congested link a stream often stands
@@ -54,14 +69,17 @@ func (rp *Replication) measure(elapsed time.Duration) (sending bool) {
 	}
 
 	// Another partner would take the usual time, and being faster than the disk here gains nothing.
-	rp.showPace()
+	if rp.showPace(); v.Sealed {
+		rp.habits.own.bytes.set(float64(total))
+	}
 	pace := rp.habits.usual(v.Now.Sub(rp.began))
 	if written := rp.diskNow - rp.diskStart; written > 0 {
 		pace = max(pace, rp.diskBusy.Seconds()/float64(written))
 	}
-	rp.settleRaces(total)
-	afresh := max(rp.leastAfresh, time.Duration(float64(total)*pace*float64(time.Second)))
-	grace := rp.habits.grace
+	afresh := time.Duration(float64(total) * pace * float64(time.Second))
+	rp.settleRaces(total, max(rp.leastAfresh, afresh))
+	afresh = max(rp.leastAfresh, afresh)
+	grace, others := max(rp.habits.grace, leastBeats*v.Beat), rp.habits.othersTime()
 	for _, p := range rp.pushes {
 		sent := p.Sent
 		sending = sending || !p.Whole
@@ -70,9 +88,9 @@ func (rp *Replication) measure(elapsed time.Duration) (sending bool) {
 			if p.stuck += elapsed; sent > p.seen {
 				p.seen, p.stuck = sent, 0
 			}
-			if !p.slow && (isStuck(sent, total, p.stuck, afresh) || isSlow(sent, total, p.busy, afresh, p.grace(grace))) {
+			lags := isSlow(sent, total, p.busy, afresh, p.grace(grace)) && holdsUp(sent, total, p.busy, afresh, others)
+			if lags || isStuck(sent, total, p.stuck, afresh) || p.isOverdue(total, afresh, p.grace(grace)) {
 				p.slow, p.hedged = true, true
-				rp.plan.Slow = append(rp.plan.Slow, p)
 			}
 		}
 		if p.slow {
@@ -92,38 +110,8 @@ func (rp *Replication) showPace() {
 		}
 	}
 	if !math.IsInf(best, 1) {
-		rp.habits.latest.Store(math.Float64bits(best))
+		rp.habits.own.pace.set(best)
 	}
-}
-
-// loses reports whether a hedge that has sent some of total bytes will finish no sooner than
-// its rival, which went from before to now meanwhile.
-func loses(sent, before, now, total int64) bool {
-	return float64(total-now)*float64(sent) <= float64(total-sent)*float64(now-before)
-}
-
-// settleRaces ends a hedge that will lose, or the rival that it has overtaken. If it is this
-// node's link that is slow, the two only take from each other.
-func (rp *Replication) settleRaces(total int64) {
-	for _, hedge := range rp.pushes {
-		sent := hedge.Sent
-		for rival, before := range hedge.rivals {
-			now := rival.Sent
-			if hedge.busy < hedgeTrial || max(sent, now) == total || hedge.Err != nil || rival.Err != nil {
-				continue
-			}
-			winner, loser := hedge, rival
-			if now > before && rival.stuck < mostStuck && loses(sent, before, now, total) {
-				winner, loser = rival, hedge
-			} else if sent <= now {
-				continue
-			}
-			rp.cancel(loser)
-			winner.slow = false
-			rp.leastAfresh = max(rp.leastAfresh, time.Duration(float64(winner.busy)*float64(total)/float64(winner.Sent)))
-		}
-	}
-	rp.removeFailed()
 }
 
 // startAfresh takes in that this node's zone has changed. If all of its partners were slow, it has put that down to its own
@@ -139,5 +127,5 @@ func (rp *Replication) startAfresh() {
 			rp.cancel(p)
 		}
 	}
-	rp.leastAfresh = 0
+	rp.leastAfresh, rp.vain = 0, nil
 }

@@ -22,7 +22,6 @@ func TestAPushIsSlowOnlyIfAnotherWouldFinishWellBeforeIt(t *testing.T) {
 		{10, time.Second, false},            // too early to tell
 		{250, 5 * time.Second, false},       // half the speed
 		{900, 35 * time.Second, false},      // slow, but nearly done
-		{total, time.Minute, true},          // sent, and never confirmed
 	} {
 		assert.Equal(t, c.slow, isSlow(c.sent, total, c.busy, afresh, leastGrace), "%+v", c)
 	}
@@ -64,12 +63,12 @@ func TestOnlyOneOfTwoPushesOnASlowLinkGoesOn(t *testing.T) {
 		"neither moves":             {20, 20, 0, 0, []string{"first", "hedge"}},
 	} {
 		newPush := func(name string, sent int64) *Push {
-			return &Push{Peer: &pb.Peer{Name: name}, Sent: sent, busy: hedgeTrial}
+			return &Push{Peer: &pb.Peer{Name: name}, Sent: sent, busy: leastTrial}
 		}
 		first, hedge := newPush("first", c.now), newPush("hedge", c.sent)
 		first.slow, first.stuck, hedge.rivals = true, c.stuck, map[*Push]int64{first: c.before}
 		rp := &Replication{pushes: []*Push{first, hedge}}
-		rp.settleRaces(total)
+		rp.settleRaces(total, time.Second)
 		var left []string
 		for _, p := range rp.pushes {
 			left = append(left, p.Peer.Name)

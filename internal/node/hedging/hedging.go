@@ -39,6 +39,7 @@ type View struct {
 	Partners  []*pb.Peer // best first
 	Neighbors []*pb.Peer // in this node's rack or zone
 	Copies    int
+	Beat      time.Duration // if the node works only on a beat, its period
 
 	Saved, Skipped, Required bool  // the attempt
 	Total, Ready             int64 // the bytes of the shards so far, and those that can be sent
@@ -70,11 +71,20 @@ type Push struct {
 	started   time.Time
 	delivered bool
 	busy      time.Duration // with something to send
+	opening   time.Duration // busy until a hedge's first byte
 	seen      int64         // Sent, as of the last step
 	stuck     time.Duration // busy since that last grew
-	slow      bool
+	lap       lap
+	slow      bool            // at one end or the other
 	hedged    bool            // it has been slow
+	blamed    bool            // a hedge has shown that its partner is
 	rivals    map[*Push]int64 // the slow pushes at its start, and what each had sent
+}
+
+// lap is where a push stood when isOverdue last looked.
+type lap struct {
+	busy time.Duration
+	sent int64
 }
 
 // Plan is what to do after a step.
@@ -96,7 +106,9 @@ type Replication struct {
 	view    View
 	plan    Plan
 	pushes  []*Push
-	history []*Push // the first push to each partner
+	history []*Push  // the first push to each partner
+	blamed  []*Push  // since the last step
+	vain    []string // the partners of hedges that gained nothing
 
 	failures map[string]failure // by partner
 	began    time.Time
@@ -122,6 +134,7 @@ func (rp *Replication) Delivered(p *Push, now time.Time) {
 	for rival := range p.rivals {
 		if rival.Sent < p.Sent {
 			rp.habits.outrun[rival.Peer.Name] = now
+			rp.blame(rival)
 		}
 	}
 }
@@ -129,8 +142,11 @@ func (rp *Replication) Delivered(p *Push, now time.Time) {
 // Step takes the latest view.
 func (rp *Replication) Step(v View) Plan {
 	// A longer gap means that this process was kept from running, which is no partner's fault.
-	elapsed := min(v.Now.Sub(rp.view.Now), rp.plan.Next+steerInterval/2)
+	elapsed := min(v.Now.Sub(rp.view.Now), max(rp.plan.Next, v.Beat)+steerInterval/2)
 	rezoned := v.Home.GetZone() != rp.view.Home.GetZone()
+	if v.Saved && !rp.view.Saved {
+		rp.habits.lastSave = v.Now.Sub(rp.began)
+	}
 	if rp.view, rp.plan = v, (Plan{}); rezoned {
 		rp.startAfresh()
 	}
@@ -138,6 +154,7 @@ func (rp *Replication) Step(v View) Plan {
 		rp.plan.Cancel, rp.plan.Next = append(rp.plan.Cancel, rp.pushes...), 0
 		rp.habits.noteAttempt(rp.history)
 	}
+	rp.plan.Slow, rp.blamed = rp.blamed, nil
 	return rp.plan
 }
 
@@ -160,6 +177,10 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	if v.Behind && len(rp.history) == 0 {
 		rp.began, rp.hopeful, rp.diskStart = v.Now, v.Now, v.NodeWritten
 		rp.plan.Busy, rp.plan.Next = true, retryDelay
+		return true
+	}
+	if len(rp.history) == 0 && v.Now.Sub(rp.began) < rp.habits.headStart(v.Total) {
+		rp.plan.Busy, rp.plan.Next = true, steerInterval
 		return true
 	}
 	if rp.plan.Next = retryDelay; rp.measure(elapsed) {
@@ -335,7 +356,7 @@ func (rp *Replication) pick(partners []*pb.Peer, suits func(*pb.Peer) bool) (bes
 		troubles[peer.Domain] += rp.failures[peer.Name].count
 	}
 	faults := func(p *pb.Peer) int {
-		if rp.habits.shuns(p.Name, rp.view.Now) {
+		if rp.habits.shuns(p.Name, rp.view.Now) || slices.Contains(rp.vain, p.Name) {
 			return rp.failures[p.Name].count + 1
 		}
 		return rp.failures[p.Name].count

@@ -68,9 +68,9 @@ func (w *world) save(t *testing.T) (o outcome) {
 	var running []*Push
 	for age := time.Duration(0); age < 5*time.Minute; age += simTick {
 		if w.others > 0 && age < 2*time.Second {
-			w.habits.Compare(0)
+			w.habits.Compare(0, 0)
 		} else if w.others > 0 {
-			w.habits.Compare(1 / w.others)
+			w.habits.Compare(1/w.others, simBytes)
 		}
 		plan := rp.Step(v)
 		running = slices.DeleteFunc(running, func(p *Push) bool { return p.Err != nil || slices.Contains(plan.Cancel, p) })
@@ -156,7 +156,9 @@ func TestAFirstSaveIsHedgedOnlyIfItIsSlowBesideTheOthers(t *testing.T) {
 			assert.Less(t, o.saved.Seconds(), 1.3*simBytes/others)
 			rate = others
 		}
-		assert.InEpsilon(t, 1/rate, w.habits.Compare(0), 0.05, "what it tells the others")
+		pace, bytes := w.habits.Compare(0, 0)
+		assert.InEpsilon(t, 1/rate, pace, 0.05, "what it tells the others")
+		assert.EqualValues(t, simBytes, bytes)
 	}
 }
 

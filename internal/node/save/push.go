@@ -56,8 +56,23 @@ func (s *sender) next(numaNode int) (_ transfer.Outgoing, more bool) {
 	if err != nil || s.queue.Len() == 0 {
 		return transfer.Outgoing{}, false
 	}
-	for s.started < min(len(s.ready), max(leastStreams, s.saver.Sched.Width(s.admitted.Load()))) {
+	for s.started < min(len(s.ready), s.wanted()) {
 		s.start()
 	}
 	return s.queue.Take(numaNode), true
+}
+
+// wanted returns how many streams the push should have. A full node has one for each core, since its job waits for the core with the most work.
+func (s *sender) wanted() int {
+	on, state := s.saver.Sched, s.admitted.Load()
+	usual := max(leastStreams, on.Width(state))
+	if on.Full() {
+		return usual
+	}
+	return min(s.saver.Habits.Streams(usual, s.expected(s.raw, s.stored)), on.Need(state).Workers())
+}
+
+// expected returns the bytes to send in all, if those that are yet to be compressed shrink as the rest have.
+func (d *Draft) expected(raw, stored int64) int64 {
+	return stored + int64(float64(d.admitted.Load()-raw)*float64(stored+1)/float64(raw+1))
 }

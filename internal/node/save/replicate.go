@@ -75,9 +75,8 @@ func (d *Draft) view() hedging.View {
 		Sealed: d.Sealed(), Held: saver.held.Has(d.ID()), Written: d.own.Written(),
 		Squeezed: saver.held.Pool.Squeezed(),
 	}
-	// What is yet to be compressed is taken to shrink as the rest has.
 	raw, stored := d.sizes()
-	v.Ready, v.Total = stored, stored+int64(float64(d.admitted.Load()-raw)*float64(stored+1)/float64(raw+1))
+	v.Ready, v.Total = stored, d.expected(raw, stored)
 	v.Lent, v.Sick = d.own.Lent(), d.own.Sick()
 	v.Synced, v.Diskless, v.DiskErr = d.own.State()
 	if disk := saver.held.Disk; disk != nil {
@@ -149,6 +148,9 @@ func (rp *replication) start(state *hedging.Push) {
 	ctx, cancel := context.WithCancel(rp.saver.Life)
 	p := &push{cancel: cancel}
 	rp.pushes[state], state.Held = p, state.Peer.Diskless
+	if state.Hedge {
+		rp.stages.hedges++
+	}
 	rp.group.Go(func() {
 		defer cancel()
 		err := rp.send(ctx, state, p)

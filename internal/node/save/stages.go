@@ -12,6 +12,7 @@ import (
 type stages struct {
 	opened  time.Time
 	reached []slog.Attr // in seconds since opened
+	hedges  int
 	logged  bool
 }
 
@@ -38,6 +39,6 @@ func (rp *replication) timeStages(view hedging.View) {
 	}
 	if s.note("saved", view.Saved); view.Saved {
 		s.logged = true
-		rp.saver.Log.Info("saved a bundle", "bytes", view.Total, "partner", partner, "pause_s", rp.pause.Seconds(), "at_s", slog.GroupValue(s.reached...))
+		rp.saver.Log.Info("saved a bundle", "bytes", view.Total, "partner", partner, "hedges", s.hedges, "pause_s", rp.pause.Seconds(), "at_s", slog.GroupValue(s.reached...))
 	}
 }
