@@ -29,22 +29,25 @@ type partner struct {
 	*pb.Peer
 	rate, life float64
 	failure    error
-	broken     bool // its disk
+	broken     bool          // its disk
+	opening    time.Duration // before it takes the first byte
 }
 
 // world is one node's link and disk, and its partners. It plays the leader too.
 type world struct {
-	now        time.Time
-	habits     *Habits
-	partners   []*partner
-	copies     int
-	link, disk float64
-	diskErr    error
-	others     float64 // the other nodes' rate, which takes two heartbeats to come; 0 for no heartbeats
+	now         time.Time
+	habits      *Habits
+	partners    []*partner
+	copies      int
+	link, disk  float64
+	diskErr     error
+	others      float64 // the other nodes' rate, which takes two heartbeats to come; 0 for no heartbeats
+	othersBytes float64
+	beat        time.Duration // if set, the node looks only so often
 }
 
 func newWorld() *world {
-	w := &world{now: time.Unix(1e9, 0), habits: NewHabits(), copies: 2, link: 4 * simRate, disk: simRate}
+	w := &world{now: time.Unix(1e9, 0), habits: NewHabits(), copies: 2, link: 4 * simRate, disk: simRate, othersBytes: simBytes}
 	for i := range 6 {
 		peer := &pb.Peer{Name: fmt.Sprint("node", i), Domain: fmt.Sprint("rack", i%3)}
 		w.partners = append(w.partners, &partner{Peer: peer, rate: simRate, life: math.Inf(1)})
@@ -56,23 +59,32 @@ type outcome struct {
 	saved  time.Duration // 0 if it never was
 	pushes int
 	cause  string
+	blamed []string
+	sent   int64 // by all pushes
 }
 
 // save runs one checkpoint to its end, and checks each plan.
 func (w *world) save(t *testing.T) (o outcome) {
-	v := View{Now: w.now, Copies: w.copies, Total: simBytes, Ready: simBytes, Sealed: true, Held: true, DiskErr: w.diskErr}
+	v := View{Now: w.now, Copies: w.copies, Total: simBytes, Ready: simBytes, Sealed: true, Held: true, DiskErr: w.diskErr, Beat: w.beat}
 	for _, p := range w.partners {
 		v.Partners = append(v.Partners, p.Peer)
 	}
 	rp := New(w.habits, v)
-	var running []*Push
+	var running, all []*Push
 	for age := time.Duration(0); age < 5*time.Minute; age += simTick {
 		if w.others > 0 && age < 2*time.Second {
 			w.habits.Compare(0, 0)
 		} else if w.others > 0 {
-			w.habits.Compare(1/w.others, simBytes)
+			w.habits.Compare(1/w.others, w.othersBytes)
 		}
-		plan := rp.Step(v)
+		plan := Plan{Next: w.beat}
+		if w.beat == 0 || age%w.beat == 0 {
+			plan = rp.Step(v)
+		}
+		for _, p := range plan.Slow {
+			o.blamed = append(o.blamed, p.Peer.Name)
+		}
+		all = append(all, plan.Start...)
 		running = slices.DeleteFunc(running, func(p *Push) bool { return p.Err != nil || slices.Contains(plan.Cancel, p) })
 		for _, p := range plan.Start {
 			require.False(t, slices.ContainsFunc(running, func(q *Push) bool { return q.Peer == p.Peer }), "two pushes to one partner")
@@ -83,6 +95,9 @@ func (w *world) save(t *testing.T) (o outcome) {
 			require.Empty(t, running, "a push outlives its replication")
 			require.True(t, v.Saved || v.Skipped)
 			w.now = v.Now
+			for _, p := range all {
+				o.sent += p.Sent
+			}
 			return o
 		}
 		v.Now, v.Skipped, o.cause = v.Now.Add(simTick), plan.Cause != "", plan.Cause
@@ -112,7 +127,7 @@ func (w *world) move(rp *Replication, running []*Push, now time.Time) (domains i
 	whole := map[string]bool{}
 	for _, p := range running {
 		to := w.partners[slices.IndexFunc(w.partners, func(q *partner) bool { return q.Peer == p.Peer })]
-		if !p.Whole {
+		if !p.Whole && now.Sub(p.started) > to.opening {
 			p.Sent = int64(min(simBytes, to.life, float64(p.Sent)+min(to.rate, w.link/float64(sending))*simTick.Seconds()))
 			if p.Whole = p.Sent == simBytes; p.Whole {
 				rp.Delivered(p, now)

@@ -7,7 +7,7 @@ import "time"
 const (
 	// A trial starts with the hedge's first byte, since its handshakes wait in full queues. It lasts for leastTrial,
 	// or a trialShare of the time that the rival still needs, since a wrong verdict costs all of that.
-	leastTrial, mostTrial, trialShare = time.Second, 5 * time.Second, 16
+	leastTrial, mostTrial, trialShare = time.Second, 5 * time.Second, 32
 	// leastGain is how many times sooner than its rival a hedge must promise to end. Streams on one link differ by less.
 	leastGain = 1.5
 )
