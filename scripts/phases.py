@@ -41,10 +41,10 @@ class Hosts:
         self.stores = [d for d in directories if (d / "store.log").exists()]
         self.agents = [d for d in directories if any(d.glob("agent-*.log"))]
         self.lines: dict[str, list[Record]] = defaultdict(list)
-        for host in self.agents:
-            for line in read([host], "agent-*.log"):
+        for host, log in ((host, log) for host in self.agents for log in host.glob("agent-*.log")):
+            for line in read([host], log.name):
                 at = datetime.fromisoformat(line["time"]).timestamp()
-                self.lines[line["msg"]].append(line | {"host": host, "at": at})
+                self.lines[line["msg"]].append(line | {"host": host, "log": log, "at": at})
 
     def logged(self, message: str, start: float, end: float) -> list[Record]:
         return [line for line in self.lines[message] if start <= line["at"] <= end]
@@ -84,7 +84,9 @@ def print_save(hosts: Hosts, start: float, end: float) -> None:
     for stage in STAGES:
         print(f"  {stage}:", tail([s["at_s"].get(stage, s["at_s"]["saved"]) for s in saves]))
     print("  pauses:", requests([s["pause_s"] for s in saves]))
-    print("  hedges:", len(hosts.logged("a partner is slow", start, end)))
+    blamed = {(line["log"], line["partner"]) for line in hosts.logged("a partner is slow", start, end)}
+    begun, won = sum(s.get("hedges", 0) for s in saves), sum((s["log"], s["partner"]) in blamed for s in saves)
+    print(f"  hedges: {max(begun, len(blamed))} begun; {len(blamed)} partners called slow, of which {won} still won")
     hosts.print_phase(start, [(s["at"] - s["at_s"]["saved"] + s["at_s"]["copied"], s["host"]) for s in saves])
 
 

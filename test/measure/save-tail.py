@@ -3,9 +3,9 @@
 
     sudo test/measure/save-tail.py bin/kedge [CASE...]
 
-Each node has a network namespace and a link of its own. Several nodes share an uplink, and two uplinks make a rack.
+Each node has a network namespace and a link of its own. Those of a rack share an uplink.
 After two saves, the case slows some links, and three more saves follow. The job is then restored, and its history checked.
-The cases run side by side. It needs ip, tc, unshare and mkfs.ext4, and for each case 4 GB of memory and 5 GB in $TMPDIR.
+The cases run two at a time. It needs ip, tc, unshare and mkfs.ext4, and for each case two cores, 6 GB of memory and 4 GB in $TMPDIR.
 """
 
 import argparse
@@ -18,10 +18,11 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-UPLINKS, PER_UPLINK, MEAN_BYTES = 8, 8, 12_000_000
+UPLINKS, PER_UPLINK, MEAN_BYTES = 4, 8, 12_000_000
 NODES = UPLINKS * PER_UPLINK
 UPLINK_RATE, NODE_RATE = 24e6, 12e6  # bytes a second
 SOUND_SAVES, SAVES = 2, 5
@@ -34,15 +35,15 @@ def varied(save: int) -> Shares:
     return {f"u{u}{way}": share for u in range(UPLINKS) for share in [draw.uniform(0.4, 1)] for way in "<>"}
 
 
-# Nodes 8, 24 and 40 have the largest shards. The largest go to the nodes with the smallest, such as 11, 27 and 43.
+# The first node of a rack has its largest shard, and the fourth has its smallest, and so gets the largest copy.
 CASES: dict[str, Callable[[int], Shares]] = {
     "sound": lambda _: {},
     "short-queues": lambda _: {},
     "slow-uplink": lambda _: {"u3>": 0.25},
-    "slow-senders": lambda _: {"n8>": 0.2, "n40>": 0.2},
-    "slow-receivers": lambda _: {"n11<": 0.1, "n43<": 0.1},
+    "slow-senders": lambda _: {"n8>": 0.2, "n24>": 0.2},
+    "slow-receivers": lambda _: {"n11<": 0.1, "n27<": 0.1},
     "slow-downlink": lambda _: {"u3<": 0.1},
-    "both": lambda _: {"u3>": 0.3, "u3<": 0.3, "n43<": 0.1},
+    "both": lambda _: {"u3>": 0.3, "u3<": 0.3, "n11<": 0.1},
     "varied": varied,
 }
 
@@ -121,7 +122,7 @@ def measure(kedge: str, case: str, work: Path) -> str:
     run(f"{kedge} init {work}/store")
 
     def start(node: int, name: str, arguments: str) -> subprocess.Popen[bytes]:
-        place = f"--domain r{node // PER_UPLINK // 2} --socket {work}/n{node}.sock"
+        place = f"--domain r{node // PER_UPLINK} --socket {work}/n{node}.sock"
         with (work / f"{name}{node}.log").open("a") as log:
             return subprocess.Popen(f"nsenter --net=/run/netns/n{node} {kedge} {arguments} {place}".split(), stdout=log, stderr=log)
 
@@ -174,9 +175,13 @@ def main() -> None:
         return
     # The end of a namespace's first process ends all the others, and its mounts.
     apart = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, __file__, str(args.kedge)]
-    with tempfile.TemporaryDirectory() as work:
-        cases = [subprocess.Popen([*apart, case, "--inside", tempfile.mkdtemp(dir=work)]) for case in args.cases]
-        sys.exit(any([case.wait() for case in cases]))
+
+    def try_case(case: str) -> int:
+        with tempfile.TemporaryDirectory() as work:
+            return subprocess.call([*apart, case, "--inside", tempfile.mkdtemp(dir=work)])
+
+    with ThreadPoolExecutor(2) as pool:
+        sys.exit(any(list(pool.map(try_case, args.cases))))
 
 
 if __name__ == "__main__":

@@ -70,13 +70,6 @@ func (h *Habits) Streams(usual int, bytes int64) int {
 	return max(usual, int(math.Round(float64(usual)*min(mostWeight, float64(bytes)/median))))
 }
 
-// smallWait is the share of the last save for which the smallest bundles leave the links to the largest.
-const smallWait = 0.0
-
-func (h *Habits) headStart(bytes int64) time.Duration {
-	return time.Duration(float64(h.lastSave) * smallWait * max(0, 1-float64(bytes)/max(1, 2*h.others.bytes.get())))
-}
-
 // othersTime returns how long most nodes' pushes are taking, or 0. It is no longer than the last save, since their partners may be slow too.
 func (h *Habits) othersTime() time.Duration {
 	took := time.Duration(h.others.pace.get() * h.others.bytes.get() * float64(time.Second))

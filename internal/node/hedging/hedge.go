@@ -14,7 +14,7 @@ const (
 	// mostStuck is how long a push that has done little may deliver nothing before it is slow, whatever the grace.
 	mostStuck = 3 * time.Second
 	// A push is worth a hedge if it still needs hedgeFactor times what that would.
-	hedgeFactor = 2
+	hedgeFactor = 3
 )
 
 // isSlow judges a push that has sent some of total bytes in busy, where
@@ -33,14 +33,14 @@ func holdsUp(sent, total int64, busy, afresh, others time.Duration) bool {
 	return busy+afresh >= others && busy.Seconds()*float64(total) > leastGain*others.Seconds()*float64(sent)
 }
 
-// isOverdue judges a push that began too well for isSlow. It has more left than it sent in its last lap, or is never confirmed.
+// isOverdue judges a push that began too well for isSlow. It has two laps or more to go, or is never confirmed.
 func (p *Push) isOverdue(total int64, afresh, grace time.Duration) bool {
 	if p.busy-p.lap.busy < max(afresh, grace) {
 		return false
 	}
 	moved := p.Sent - p.lap.sent
 	p.lap.busy, p.lap.sent = p.busy, p.Sent
-	return p.busy > 3*afresh+5*grace && total-p.Sent >= hedgeFactor*moved
+	return p.busy > 3*afresh+5*grace && total-p.Sent >= 2*moved
 }
 
 // isStuck judges a push that has delivered nothing for a while. On a congested link a stream often stands

@@ -179,10 +179,6 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		rp.plan.Busy, rp.plan.Next = true, retryDelay
 		return true
 	}
-	if len(rp.history) == 0 && v.Now.Sub(rp.began) < rp.habits.headStart(v.Total) {
-		rp.plan.Busy, rp.plan.Next = true, steerInterval
-		return true
-	}
 	if rp.plan.Next = retryDelay; rp.measure(elapsed) {
 		// Each step takes a core from a rank, and a push that has gone well for long is in no hurry to be judged.
 		rp.plan.Next = min(max(steerInterval, v.Now.Sub(rp.began)/8), retryDelay)
