@@ -41,10 +41,10 @@ class Hosts:
         self.stores = [d for d in directories if (d / "store.log").exists()]
         self.agents = [d for d in directories if any(d.glob("agent-*.log"))]
         self.lines: dict[str, list[Record]] = defaultdict(list)
-        for host, log in ((host, log) for host in self.agents for log in host.glob("agent-*.log")):
-            for line in read([host], log.name):
+        for log in (log for host in self.agents for log in host.glob("agent-*.log")):
+            for line in read([log.parent], log.name):
                 at = datetime.fromisoformat(line["time"]).timestamp()
-                self.lines[line["msg"]].append(line | {"host": host, "log": log, "at": at})
+                self.lines[line["msg"]].append(line | {"host": log.parent, "log": log, "at": at})
 
     def logged(self, message: str, start: float, end: float) -> list[Record]:
         return [line for line in self.lines[message] if start <= line["at"] <= end]

@@ -4,8 +4,9 @@
     sudo test/measure/save-tail.py bin/kedge [CASE...]
 
 Each node has a network namespace and a link of its own. Those of a rack share an uplink.
-After two saves, the case slows some links, and three more saves follow. The job is then restored, and its history checked.
-The cases run two at a time. It needs ip, tc, unshare and mkfs.ext4, and for each case two cores, 6 GB of memory and 4 GB in $TMPDIR.
+After two saves, the case slows some links, and three more saves follow.
+The job is then restored, and its history checked. The cases run two at a time, and leave their logs in $LOGS, if set.
+It needs ip, tc, unshare and mkfs.ext4, and for each case two cores, 6 GB of memory and 4 GB in $TMPDIR.
 """
 
 import argparse
@@ -67,7 +68,11 @@ def wire() -> None:
     run("ip -batch -", "\n".join(lines))
     for n in range(NODES):
         # The kernel's table of neighbours is one for all namespaces, and would overflow.
-        lines = [f"link set eth0 address 02:00:00:00:00:{n:02x} up", f"addr add {address(n)}/24 dev eth0", "link set lo up"]
+        lines = [
+            f"link set eth0 address 02:00:00:00:00:{n:02x} up",
+            f"addr add {address(n)}/24 dev eth0",
+            "link set lo up",
+        ]
         lines += [f"neigh add {address(m)} lladdr 02:00:00:00:00:{m:02x} dev eth0" for m in range(NODES)]
         run(f"ip -n n{n} -batch -", "\n".join(lines))
 
@@ -80,7 +85,8 @@ def shape(links: list[str], shares: Shares, queue_ms: int) -> None:
     for link in links:
         name, out = link[:-1], link[-1] == ">"
         where, device = (f"-n {name}", "eth0") if out and name[0] == "n" else ("", name + ("out" if out else "in"))
-        run(f"tc {where} qdisc replace dev {device} root tbf rate {rate(link, shares):.0f}bps burst 128kb latency {queue_ms}ms")
+        limit = f"rate {rate(link, shares):.0f}bps burst 128kb latency {queue_ms}ms"
+        run(f"tc {where} qdisc replace dev {device} root tbf {limit}")
 
 
 def logged(work: Path, node: int) -> list[Record]:
@@ -106,7 +112,14 @@ def judge(work: Path, save: int, shares: Shares) -> Record:
         took.append(saved["at_s"]["saved"])
     limits = [size / rate(f"n{n}>", shares) for n, size in enumerate(sizes)]
     limits += [sum(sizes[u * PER_UPLINK :][:PER_UPLINK]) / rate(f"u{u}>", shares) for u in range(UPLINKS)]
-    return {"took": max(took), "limit": max(limits), "hedges": hedges, "in_vain": in_vain, "trials": trials, "bytes": sum(sizes)}
+    return {
+        "took": max(took),
+        "limit": max(limits),
+        "hedges": hedges,
+        "in_vain": in_vain,
+        "trials": trials,
+        "bytes": sum(sizes),
+    }
 
 
 def measure(kedge: str, case: str, work: Path) -> str:
@@ -116,7 +129,11 @@ def measure(kedge: str, case: str, work: Path) -> str:
     run(f"mount -o loop,nobarrier,noinit_itable {work}.img {work}")
     wire()
     queue_ms = 15 if case == "short-queues" else 50
-    shape([f"{kind}{i}{way}" for kind, count in (("u", UPLINKS), ("n", NODES)) for i in range(count) for way in "<>"], {}, queue_ms)
+    shape(
+        [f"{kind}{i}{way}" for kind, count in (("u", UPLINKS), ("n", NODES)) for i in range(count) for way in "<>"],
+        {},
+        queue_ms,
+    )
     # A real shard has more chunks than its node has cores, so its size does not set the number of its streams.
     os.environ.update(KEDGE_KEY_FILE=f"{work}/key.pem", GOMAXPROCS="2")
     run(f"{kedge} init {work}/store")
@@ -124,14 +141,22 @@ def measure(kedge: str, case: str, work: Path) -> str:
     def start(node: int, name: str, arguments: str) -> subprocess.Popen[bytes]:
         place = f"--domain r{node // PER_UPLINK} --socket {work}/n{node}.sock"
         with (work / f"{name}{node}.log").open("a") as log:
-            return subprocess.Popen(f"nsenter --net=/run/netns/n{node} {kedge} {arguments} {place}".split(), stdout=log, stderr=log)
+            return subprocess.Popen(
+                f"nsenter --net=/run/netns/n{node} {kedge} {arguments} {place}".split(), stdout=log, stderr=log
+            )
 
     def launch(name: str, steps: int) -> list[subprocess.Popen[bytes]]:
-        job = f"--history {work}/history.jsonl --run {name} --size {NODES} --bytes {MEAN_BYTES} --mode copy --steps {steps}"
-        return [start(n, "rank", f"chaos rank {job} --lockstep --patience 3m --rank {n} --node n{n}") for n in range(NODES)]
+        job = f"--history {work}/history.jsonl --run {name} --size {NODES} --bytes {MEAN_BYTES} --steps {steps}"
+        return [
+            start(n, "rank", f"chaos rank {job} --mode copy --lockstep --patience 3m --rank {n} --node n{n}")
+            for n in range(NODES)
+        ]
 
     agent = f"agent --store {work}/store --nodes {NODES} --drain-rate 10kB/s --disk 1GB"
-    agents = [start(n, "n", f"{agent} --name n{n} --host n{n} --dir {work}/n{n} --listen {address(n)}:7400") for n in range(NODES)]
+    agents = [
+        start(n, "n", f"{agent} --name n{n} --host n{n} --dir {work}/n{n} --listen {address(n)}:7400")
+        for n in range(NODES)
+    ]
     while not all("joining epoch" in (work / f"n{n}.log").read_text() or agents[n].poll() for n in range(NODES)):
         time.sleep(0.1)
     time.sleep(3)  # for the leader to give out partners
@@ -148,7 +173,8 @@ def measure(kedge: str, case: str, work: Path) -> str:
     sent = bytes_out() - sent
     failed = any([rank.wait() for rank in ranks]) or any([rank.wait() for rank in launch("second", 0)])
     if os.environ.get("LOGS"):
-        run(f"cp -r --target-directory {tempfile.mkdtemp(prefix=case, dir=os.environ['LOGS'])} " + " ".join(map(str, work.glob("*.log"))))
+        kept = tempfile.mkdtemp(prefix=case, dir=os.environ["LOGS"])
+        run(f"cp --target-directory {kept} " + " ".join(map(str, work.glob("*.log"))))
     if failed:
         sys.exit(f"{case}: a rank failed")
     run(f"{kedge} chaos check --max-pause 10s --progress 3m {work}/history.jsonl")
@@ -157,7 +183,8 @@ def measure(kedge: str, case: str, work: Path) -> str:
     times = " ".join(f"{save['took'] / save['limit']:.2f}" for save in saves)
     return (
         f"{case:15} times the limit: {times}; last three {total['took']:.1f} s, {total['took'] / total['limit']:.2f}; "
-        f"hedges begun {total['trials']}, partners called slow {total['hedges']}, and won {total['in_vain']}; sent {sent / total['bytes']:.3f}"
+        f"hedges begun {total['trials']}, partners called slow {total['hedges']}, and won {total['in_vain']}; "
+        f"sent {sent / total['bytes']:.3f}"
     )
 
 
@@ -174,7 +201,7 @@ def main() -> None:
         print(measure(str(args.kedge.resolve()), args.cases[0], args.inside))
         return
     # The end of a namespace's first process ends all the others, and its mounts.
-    apart = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, __file__, str(args.kedge)]
+    apart = ["unshare", "-npf", "--kill-child", "--mount-proc", sys.executable, __file__, str(args.kedge)]
 
     def try_case(case: str) -> int:
         with tempfile.TemporaryDirectory() as work:

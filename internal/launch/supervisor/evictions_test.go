@@ -433,7 +433,7 @@ func TestWithNoSpareLeftTheNextAllocationTriesTheNode(t *testing.T) {
 	w.state.Nodes[len(w.slots)].Up = false
 	w.run(illness{crashes: on("n1", time.Hour)}, day)
 	require.Equal(t, Stopped, w.result.Outcome)
-	require.True(t, w.result.Requeue)
+	require.True(t, w.result.wantsAnother())
 
 	stored := w.s.History().Blames
 	next := newWard(0, 1, stored).run(illness{crashes: on("n1", 0)}, day)
@@ -448,7 +448,7 @@ func TestANodeIsNotClearedSinceItsOnlySpareGoesBadToo(t *testing.T) {
 		w := newWard(0, 1, nil).run(first, 3*time.Hour)
 		spare := w.slots[1]
 		w.run(illness{crashes: on(spare, 0)}, day)
-		require.True(t, w.result.Requeue)
+		require.True(t, w.result.wantsAnother())
 		require.ElementsMatch(t, []string{"n1", spare}, w.evicted())
 	}
 }

@@ -102,8 +102,8 @@ func TestWhatFollowsAnOffer(t *testing.T) {
 			}
 			w.wantEnd(Stopped, "")
 			require.Contains(t, w.outcome.String(), c.end)
-			require.Equal(t, c.drains, !w.outcome.Elsewhere)
-			require.Equal(t, name == "all is silent", w.outcome.Requeue)
+			require.Equal(t, c.drains, !w.outcome.Place.IsElsewhere())
+			require.Equal(t, name == "all is silent", w.outcome.wantsAnother())
 		})
 	}
 }
@@ -154,7 +154,7 @@ func TestWhatKeepsAJobFromBeingOffered(t *testing.T) {
 				w.wantEnd(Finished, "")
 			} else {
 				w.wantEnd(Stopped, c.end)
-				require.False(t, w.outcome.Requeue)
+				require.False(t, w.outcome.wantsAnother())
 			}
 		})
 	}
@@ -193,7 +193,7 @@ func TestAJobIsTakenBackOnlyOnceSlurmHasEndedTheHeir(t *testing.T) {
 	back.Epoch, back.Successors = 3, nil
 	for _, runs := range []bool{true, true, false} {
 		w.clock = w.clock.Add(time.Minute)
-		d := w.Decide(Observation{Now: w.clock, Status: back, HeirRuns: runs})
+		d := w.Decide(Observation{Now: w.clock, Status: back, HeirsFate: map[bool]HeirsFate{true: HeirMayRun}[runs]})
 		require.True(t, d.Dismiss)
 		require.Equal(t, runs, d.Launch == nil)
 		require.True(t, runs || d.Launch.Renew, "a watched job's outputs are fenced too")
@@ -252,7 +252,7 @@ func TestAnHeirThatCannotBeginGivesTheJobBack(t *testing.T) {
 	w.state.Handover.GivenBack = true
 	w.step(nil)
 	w.wantEnd(GaveUp, "goes back to a")
-	require.True(t, w.outcome.Elsewhere)
+	require.True(t, w.outcome.Place.IsElsewhere())
 }
 
 func TestAnHeirWhoseDonorsHaveLeftFirstDrains(t *testing.T) {
@@ -262,7 +262,7 @@ func TestAnHeirWhoseDonorsHaveLeftFirstDrains(t *testing.T) {
 	w.state.Handover = nil
 	w.step(nil)
 	w.wantEnd(GaveUp, "")
-	require.False(t, w.outcome.Elsewhere)
+	require.False(t, w.outcome.Place.IsElsewhere())
 }
 
 func TestAChainAsksOnceAndStillDrainsInTime(t *testing.T) {
@@ -278,7 +278,7 @@ func TestAChainAsksOnceAndStillDrainsInTime(t *testing.T) {
 			require.WithinDuration(t, w.clock.Add(-time.Hour), w.summons[0], time.Minute)
 		}
 		obey(w)
-		require.True(t, w.outcome.Requeue && !w.outcome.Elsewhere)
+		require.True(t, w.outcome.wantsAnother() && !w.outcome.Place.IsElsewhere())
 	}
 	require.Equal(t, stopsAt[false], stopsAt[true])
 }
@@ -332,5 +332,5 @@ func TestDisklessNodesCannotKeepACheckpoint(t *testing.T) {
 func TestAHaltCountsFromTheStartOfALaunchersOwnAgents(t *testing.T) {
 	d := New(Config{}, Shape{Allocation: "b"}, "b", false, start).Decide(Observation{Now: start, Status: &pb.Status{Allocation: "b", HaltUnixMs: 1}})
 	require.NotNil(t, d.Result)
-	require.Equal(t, haltReason, d.Result.Reason)
+	require.Equal(t, HaltReason, d.Result.Reason)
 }

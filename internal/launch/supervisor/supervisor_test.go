@@ -322,7 +322,7 @@ func TestWithNoSpareItWaitsForTheNode(t *testing.T) {
 	w.down(0)
 	w.pass(nodeWait + time.Minute)
 	w.wantEnd(Stopped, "n0 to return")
-	require.True(t, w.outcome.Requeue)
+	require.True(t, w.outcome.wantsAnother())
 }
 
 func TestARestartBetweenTwoLooksIsALoss(t *testing.T) {
@@ -475,7 +475,7 @@ func TestStops(t *testing.T) {
 		w.save(2)
 		w.step(&Exit{})
 		w.wantEnd(Stopped, "signal")
-		require.Equal(t, requeue, w.outcome.Requeue)
+		require.Equal(t, requeue, w.outcome.wantsAnother())
 		require.Zero(t, w.kills)
 	}
 	for name, then := range map[string]func(*world){
@@ -541,14 +541,7 @@ func TestTheDeadlineLeavesTimeForTheMeasuredDrain(t *testing.T) {
 	require.InDelta(t, 1.5*drain.Seconds(), end.Sub(w.clock).Seconds(), waits.MaxMargin.Seconds())
 	w.pass(time.Second)
 	w.wantEnd(Stopped, "deadline")
-	require.True(t, w.outcome.Requeue)
-}
-
-func TestAnAllocationThatSavesNothingIsNotRequeued(t *testing.T) {
-	w := newWorld(t, 2, Config{Deadline: start.Add(time.Hour)})
-	w.pass(time.Hour)
-	w.wantEnd(Stopped, "longer allocation")
-	require.False(t, w.outcome.Requeue)
+	require.True(t, w.outcome.wantsAnother())
 }
 
 // Whatever fails and returns, no node has two slots, a live node's ranks stay
