@@ -19,7 +19,7 @@ _PREFIXES = "|".join(re.escape(prefix.rstrip("/")) for prefix in (sys.prefix, sy
 _INSTALLED = re.compile(rf"({_PREFIXES})/lib(64)?/python\d[^/]*/")
 
 _imported: set[str] = set()  # the files of modules that were in sys.modules as they loaded
-_by_path: set[bytes] = set()  # the sums of the others, taken at once, since such a file may be temporary
+_by_path: dict[bytes, None] = {}  # the sums of the others, in order, taken at once, since such a file may be temporary
 _listings: list[set[str]] = []  # while a set-up computes, loads go there instead, since a recall leaves them out
 
 
@@ -34,7 +34,7 @@ def imported() -> set[str]:
 
 
 def sum_by_path() -> str:
-    return hashlib.sha256(b"".join(sorted(_by_path))).hexdigest()
+    return hashlib.sha256(b"".join(list(_by_path))).hexdigest()
 
 
 @contextlib.contextmanager
@@ -48,10 +48,10 @@ def listing() -> Iterator[set[str]]:
 
 
 def _sum_of(file: str) -> bytes:
-    try:
-        return hashlib.sha256(Path(file).read_bytes()).digest()
-    except OSError:
-        return os.urandom(32)  # no other launch has that sum
+    with contextlib.suppress(OSError):
+        if Path(file).is_file():  # to read a pipe would empty it
+            return hashlib.sha256(Path(file).read_bytes()).digest()
+    return os.urandom(32)  # no other launch has that sum
 
 
 def _noting(get_code: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
@@ -66,7 +66,7 @@ def _noting(get_code: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
             return code
         before = _sum_of(file)
         code = get_code(loader, fullname)
-        _by_path.update((before, _sum_of(file)))  # it may have been replaced meanwhile
+        _by_path.update(dict.fromkeys((before, _sum_of(file))))  # it may have been replaced meanwhile
         return code
 
     return noted

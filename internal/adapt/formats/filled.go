@@ -6,18 +6,7 @@ import "strings"
 var defaultFills = map[int64]string{5: "\x7c\xf0\x00\x00", 6: "\x47\x9e\x00\x00\x00\x00\x00\x00"}
 
 // Variables counts those that a file has room for, and those of them that have values.
-type Variables struct {
-	Defined, Filled int
-	Records         Records
-}
-
-// Records describes those of a file that seems to have fields in them. It may be a list with a wide column.
-type Records struct {
-	Count     int64 `json:"count"`
-	Bytes     int64 `json:"bytes"`           // of each
-	Variables int   `json:"variables"`       // in each
-	AreItems  bool  `json:"items,omitempty"` // its caller knows it for a list
-}
+type Variables struct{ Defined, Filled int }
 
 // CountVariables finds none in any but a classic NetCDF file. Such a file has no mark of being
 // closed, so one that its writer abandoned shows only by having fewer than a whole one.
@@ -31,9 +20,6 @@ func CountVariables(path string) (variables Variables) {
 		records, data, err := readClassic(f, w, func(variable) {})
 		if err != nil {
 			return err
-		}
-		if data.hasField {
-			variables.Records = Records{Count: records, Bytes: data.recordBytes, Variables: int(data.recordVariables)}
 		}
 		lacksFields := records == 0 && data.hasField
 		_, _, err = readClassic(f, w, func(v variable) {

@@ -143,5 +143,5 @@ func (s *Session) reinspect(ctx context.Context, c set, lengths []map[string]int
 			}
 		}
 	}
-	return values{s}.markLists(filesIn(reports)), against, err
+	return filesIn(reports), against, err
 }

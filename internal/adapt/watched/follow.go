@@ -245,7 +245,7 @@ func (s *Session) lookElsewhere(ctx context.Context) error {
 // inspect returns the files of a set that are in each node's care.
 func (s *Session) inspect(ctx context.Context, key string) (files [][]slice, against objection, err error) {
 	reports, err := s.ask(ctx, func(int) order { return order{Verb: inspect, Key: key} })
-	return values{s}.markLists(filesIn(reports)), s.objections(reports), err
+	return filesIn(reports), s.objections(reports), err
 }
 
 func filesIn(reports []report) (files [][]slice) {

@@ -112,7 +112,7 @@ func (w *watcher) examine(path string) (s slice, err error) {
 			_, borrowed := w.matcher.linkAbove(path, true)
 			if s.Linked = borrowed || isLink(path); !w.hasCommand() {
 				counted := formats.CountVariables(path)
-				s.Defined, s.Filled, s.Records = counted.Defined, counted.Filled, counted.Records
+				s.Defined, s.Filled = counted.Defined, counted.Filled
 			}
 			s.At = w.momentOf()
 			s.Holders, err = rights.Of(path, info)

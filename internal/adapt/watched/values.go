@@ -16,27 +16,6 @@ func unfilled(p Patterns, own, like shape) string {
 	return ""
 }
 
-// markLists finds the files whose records are a list's items, however wide. A list with no item looks like fields whose writer has died.
-// But a list loses its items one by one, and the checkpoints remember that of any file with records of the same size.
-func (v values) markLists(files [][]slice) [][]slice {
-	most, isList := map[int64]int64{}, map[int64]bool{}
-	for _, earlier := range v.s.whole {
-		for _, f := range earlier {
-			r := f.Records
-			most[r.Bytes], isList[r.Bytes] = max(most[r.Bytes], r.Count), isList[r.Bytes] || r.AreItems
-		}
-	}
-	for _, own := range files {
-		for i := range own {
-			r := &own[i].Records
-			if r.AreItems = isList[r.Bytes] || 0 < r.Count && r.Count < most[r.Bytes]; r.AreItems && r.Count == 0 {
-				own[i].Defined += r.Variables
-			}
-		}
-	}
-	return files
-}
-
 // judgeVariables refuses a set that is smaller than another because its writer has not defined all of its variables, or has not come to their record.
 func (v values) judgeVariables(own, like shape) objection {
 	s := v.s

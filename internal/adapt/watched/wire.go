@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/adapt/formats"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rights"
 	"halyard.example/kedge/internal/launch/firststart"
@@ -139,7 +138,6 @@ type slice struct {
 	Linked     bool            `json:"linked,omitempty"`  // it was reached through a link in the set
 	Defined    int             `json:"defined,omitempty"` // how many variables it has, in a format that tells
 	Filled     int             `json:"filled,omitempty"`  // and how many it has values for
-	Records    formats.Records `json:"records,omitzero"`
 	Inode      uint64          `json:"-"`
 	Text       string          `json:"-"` // all that a link holds
 	At         moment          `json:"-"` // of a fixed name
