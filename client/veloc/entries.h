@@ -79,8 +79,6 @@ uint64_t saved_next_token(void);
 unsigned saved_job_mark(void);
 /* Whether a run of this job made the token, even one that has been rolled back. */
 bool saved_is_of_job(uint64_t token);
-/* Follows a restart, on every rank: fetches all names, since the checkpoint may be out of reach by the time that the run writes one. */
-bool saved_carry_all(void);
 /* Comes before each checkpoint, on every rank: fetches the other names, if it does not hold them already. A run that starts afresh carries only its own. */
 bool saved_carry_others(const char *name, bool afresh);
 /* The version that name had when the saved version of other was written, or -1 if it had none or that is not known. */

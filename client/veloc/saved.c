@@ -7,7 +7,6 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -27,7 +26,6 @@ static bool found_inherited;
  * So is the marker that carried_for had, but no checkpoint takes that along. */
 static struct entries carried, carried_files;
 static char carried_for[NAME_BYTES];
-static bool carries_all; /* since a restart, which cannot know what name comes first */
 static bool job_is_empty;
 static int64_t replaced_id; /* of the checkpoint that the run found, if KEDGE_REPLACE gives that up */
 static struct entries firsts; /* the lowest version that each name is known to have had */
@@ -97,7 +95,7 @@ void saved_close(void) {
   copies_free(&carried);
   for (size_t i = 0; i < carried_files.count; i++) close(carried_files.at[i].id), free(carried_files.at[i].ptr);
   entries_clear(&carried_files);
-  *carried_for = 0, carries_all = false;
+  *carried_for = 0;
 }
 
 int saved_find(const char *name, int *version, struct entries *regions) {
@@ -170,39 +168,18 @@ bool saved_claim_side_files(const char *name, const char *routed) {
 }
 
 /* Whether the saved version of name wrote that file, or the directory that it is in. */
-static bool is_side_file_of(const char *name, const char *file, const struct entries *files) {
+static bool is_side_file_of(const char *name, const char *file) {
   char top[PATH_MAX], claim[ENTRY_BYTES];
   snprintf(top, sizeof top, "%.*s", (int)strcspn(file, "/"), file);
   snprintf(claim, sizeof claim, "%s" WROTE "%" PRIx64, name, hash_of(top));
-  return !strstr(top, ":file") && entries_find(files, claim);
-}
-
-static bool is_replaced_by(const char *name, const char *entry) {
-  const char *own = *name ? after_name(entry, name) : NULL;
-  return own && strncmp(own, "veloc1@", strlen("veloc1@"));
-}
-
-/* Lets go of what the next version of name replaces. The claims on its side files are among that, so those go first. */
-static void drop_own(const char *name) {
-  entries_protect(&(struct entries){0});
-  for (int claims = 0; claims < 2; claims++) {
-    for (size_t i = carried_files.count; i--;) {
-      struct entry *file = &carried_files.at[i];
-      if (claims ? !is_replaced_by(name, file->name) : !is_side_file_of(name, file->ptr, &carried_files)) continue;
-      close(file->id), free(file->ptr);
-      memmove(file, file + 1, (--carried_files.count - i) * sizeof *file);
-    }
-  }
-  for (size_t i = carried.count; i--;) {
-    struct entry *region = &carried.at[i];
-    if (!is_replaced_by(name, region->name)) continue;
-    munmap(region->ptr, region->bytes + 1);
-    memmove(region, region + 1, (--carried.count - i) * sizeof *region);
-  }
+  struct entry entry;
+  for (size_t i = 0; !strstr(top, ":file") && saved_entry(i, &entry, NULL); i++)
+    if (!strcmp(entry.name, claim)) return true;
+  return false;
 }
 
 /* The program's memory has moved on, and its last vote may have failed on another rank, so only
- * the saved checkpoint knows what the other names hold. With the name "", it fetches all. */
+ * the saved checkpoint knows what the other names hold. */
 static int fetch_others(const char *name, bool afresh) {
   saved_close();
   kedge_info_t info;
@@ -218,13 +195,15 @@ static int fetch_others(const char *name, bool afresh) {
   struct entry entry;
   bool ok = true;
   for (size_t i = 0; ok && saved_entry(i, &entry, &is_file); i++) {
-    const char *whole;
-    if (!(is_file || is_own_entry(entry.name)) || adopted_is_entry(entry.name) || (!is_file && is_replaced_by(name, entry.name))) continue;
+    const char *own = after_name(entry.name, name), *whole;
+    if (!(is_file || is_own_entry(entry.name)) || adopted_is_entry(entry.name) || (own && strncmp(own, "veloc1@", strlen("veloc1@")))) continue;
     entry.id = -1;
-    if (is_file) ok = dropin_ok(kedge_saved_entry(dropin.kedge, i, &whole, NULL, NULL)) && ((entry.ptr = strdup(whole)) || dropin_no_memory());
+    if (is_file && (ok = dropin_ok(kedge_saved_entry(dropin.kedge, i, &whole, NULL, NULL)))) {
+      if (is_side_file_of(name, whole)) continue;
+      ok = (entry.ptr = strdup(whole)) || dropin_no_memory();
+    }
     ok = ok && entries_add(is_file ? &carried_files : &others, entry);
   }
-  if (*name) drop_own(name);
   ok = ok && copies_reserve(&carried, &others) && dropin_ok(entries_protect(&carried));
   entries_clear(&others);
   /* Even after a failure here, since the other ranks wait for this one. */
@@ -233,34 +212,14 @@ static int fetch_others(const char *name, bool afresh) {
   return ok ? KEDGE_OK : KEDGE_ESYSTEM;
 }
 
-static int fetch_together(const char *name, bool afresh) {
-  dropin_wait(KEDGE_SAVED);
-  if (dropin.comm != MPI_COMM_NULL) MPI_Allreduce(MPI_IN_PLACE, &dropin.held_id, 1, MPI_INT64_T, MPI_MAX, dropin.comm);
-  int code;
-  while ((code = fetch_others(name, afresh)) == KEDGE_ELOST) continue;
-  return code;
-}
-
-static bool has_one_name(void) {
-  char name[NAME_BYTES];
-  int version, names = 0;
-  uint64_t token;
-  for (size_t at = 0; saved_next_name(&at, name, &version, &token);) names++;
-  return dropin_everywhere(names < 2);
-}
-
-bool saved_carry_all(void) {
-  if (carries_all || has_one_name()) return true;
-  int code = fetch_together("", false);
-  if (dropin_everywhere(code == KEDGE_OK)) return carries_all = true;
-  saved_close(); /* a rank that lacks the memory for all names may have enough for the others */
-  return dropin_everywhere(code == KEDGE_OK || code == KEDGE_ESYSTEM);
-}
-
 bool saved_carry_others(const char *name, bool afresh) {
-  if (carries_all && dropin_everywhere(!afresh)) drop_own(name);
-  else if (!job_is_empty && strcmp(carried_for, name) && !dropin_everywhere(fetch_together(name, afresh) >= 0)) return false;
-  carries_all = false;
+  if (!job_is_empty && strcmp(carried_for, name)) {
+    dropin_wait(KEDGE_SAVED);
+    if (dropin.comm != MPI_COMM_NULL) MPI_Allreduce(MPI_IN_PLACE, &dropin.held_id, 1, MPI_INT64_T, MPI_MAX, dropin.comm);
+    int code;
+    while ((code = fetch_others(name, afresh)) == KEDGE_ELOST) continue;
+    if (!dropin_everywhere(code >= 0)) return false;
+  }
   job_is_empty = false;
   strcpy(carried_for, name);
   return true;

@@ -362,7 +362,6 @@ static bool begin_restart(const char *name, int version, bool in_place) {
   if (ok) {
     begin(RESTARTING, name, version);
     ok = dropin_everywhere(state.origin == KEDGE ? restore_regions(&saved, in_place) : persistent_read(name, version, &state.copies));
-    if (ok && state.origin == KEDGE && !state.has_written) ok = saved_carry_all();
     if (!ok) VELOC_Restart_end(false);
     if (ok && state.origin == KEDGE) place_due_files();
   }
