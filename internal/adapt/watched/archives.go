@@ -39,9 +39,7 @@ func (t tree) packedBeside(m matcher, month string) (added, earlier string) {
 		return "", ""
 	}
 	byShape := map[string]string{}
-	shape := func(path string) string {
-		return filepath.Join(filepath.Dir(path), digits.ReplaceAllString(filepath.Base(path), "0"))
-	}
+	shape := func(path string) string { return digits.ReplaceAllString(path, "0") }
 	for path, isFile := range listTree() {
 		if isFile && !t[path] && !m.isRestart(path) && !m.isOutput(path) && !strings.Contains(path, ".cut-") {
 			byShape[shape(path)] = path
