@@ -113,6 +113,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Membership by a quorum of disks](quorum-of-disks.md) | Stands |
 | [Telling a full link from a dead node](failure-detection.md) | Stands |
 | [Judging a death once](judging-a-death-once.md) | Stands |
+| [Judging a node by its host](judging-by-the-host.md) | Stands |
 | [Slow syncs, slow saves, and whom to blame](slow-store.md) | Stands |
 | [Who needs new orders, typed store jobs, and pins apart from gaps](orders-and-jobs.md) | Stands |
 | [The leader's packages](the-leaders-packages.md) | Stands |
@@ -168,8 +169,9 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A store in S3](s3.md) | Stands |
 | [A test store that speaks S3](a-test-store-that-speaks-s3.md) | Stands |
 | [A limit on a request's silence](silent-requests.md) | Stands |
-| [How many nodes use the store at once](drain-slots.md) | **Partly.** The stripes have gone: [the-stores-rate](the-stores-rate.md). |
+| [How many nodes use the store at once](drain-slots.md) | **Partly.** The stripes have gone: [the-stores-rate](the-stores-rate.md). The tuner is new: [large-bundles-in-time](large-bundles-in-time.md). |
 | [How checks share the store with drains and restores](checks-share-the-store.md) | Stands |
+| [Large bundles in time, and streams that wait](large-bundles-in-time.md) | Stands |
 | [A store with several gateways](gateways.md) | Stands |
 | [A cold read from its first seconds](a-cold-read.md) | Stands |
 | [The store's rate, and what a drain costs](the-stores-rate.md) | Stands |
@@ -191,11 +193,14 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A leg finishes on evidence](leg-evidence.md) | Stands |
 | [Evicting bad nodes by experiment](bad-nodes.md) | Stands |
 | [Going on with fewer nodes](fewer-nodes.md) | Stands |
+| [One choice of the next launch's nodes and size](the-next-launch.md) | Stands |
 | [Ending all that a launch has started](leftovers.md) | Stands |
 | [Judging the end of a job](judging-the-end-of-a-job.md) | **Partly.** Status 0 needs more evidence since [a-verdict-from-evidence](a-verdict-from-evidence.md). |
 | [A verdict from evidence](a-verdict-from-evidence.md) | Stands |
 | [One way out of `kedge run`](one-way-out.md) | Stands |
+| [One function decides how a run ends](one-ending.md) | Stands |
 | [The last drain and the deadline](the-last-drain.md) | Stands |
+| [The lead before a deadline](the-lead-before-a-deadline.md) | Stands |
 | [Settings name their command](settings.md) | Stands |
 | [Scripts say which commands Kedge places](kedge-launch.md) | Stands |
 | [An escort for each task](an-escort-for-each-task.md) | Stands |
@@ -216,7 +221,8 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A chain of Slurm jobs](chains-in-slurm.md) | **Partly.** A late successor now stays: [several-successors](several-successors.md). |
 | [Several successors, and whose turn it is](several-successors.md) | Stands |
 | [Few calls to Slurm, and patience with it](calls-to-slurm.md) | Stands |
-| [The loss of `kedge run`, outside Slurm](losing-the-launcher.md) | Stands |
+| [The loss of `kedge run`, outside Slurm](losing-the-launcher.md) | **Partly.** Agents now learn of it as in [winding-up-by-orders](winding-up-by-orders.md). |
+| [Agents hear in their orders when they may end](winding-up-by-orders.md) | Stands |
 | [Trying to break the launcher's new features](breaking-the-launcher.md) | Record |
 | [A hook for people](telling-people.md) | Stands |
 | [Why a hand-over stands still](standing-still.md) | Record |
@@ -285,6 +291,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Hearing that a month is packed](hearing-a-month-packed.md) | Stands |
 | [Trimming the watcher](trimming-the-watcher.md) | Stands |
 | [Watching real models](watching-real-models.md) | Record |
+| [A directory for each launch](a-directory-for-each-launch.md) | Record. Neither form was kept. |
 
 ## Export, import and `kedge files`
 
