@@ -54,8 +54,7 @@ func main() {
 	err := tick.Start(ctx)
 	args, unread := standin.Args()
 	if err = cmp.Or(err, unread); err == nil {
-		root.SetArgs(args)
-		err = execute(ctx)
+		err = execute(ctx, args)
 	}
 	interrupted := ctx.Err() != nil
 	stop()
@@ -68,8 +67,12 @@ func main() {
 	os.Exit(exitStatus(err, interrupted))
 }
 
+// unstarted has what a command does about an error from before it starts, given its arguments.
+var unstarted = map[*cobra.Command]func(cmd *cobra.Command, args []string, cause error){}
+
 // execute runs the command line. An error from before a command starts is the user's to correct.
-func execute(ctx context.Context) error {
+func execute(ctx context.Context, args []string) error {
+	root.SetArgs(args)
 	group()
 	walk(root, config.AsTyped)
 	started := false
@@ -89,6 +92,11 @@ func execute(ctx context.Context) error {
 		}
 	})
 	cmd, err := root.ExecuteContextC(ctx)
+	if report := unstarted[cmd]; err != nil && !started && report != nil {
+		_, own, _ := root.Find(args) // it has been found before
+		cmd.SetContext(ctx)
+		report(cmd, own, err)
+	}
 	if err != nil && !started && errcode.CodeOf(err) == errcode.System {
 		return errcode.New(errcode.Invalid, "%s\nSee `%s --help`.", strings.TrimSpace(err.Error()), cmd.CommandPath())
 	}

@@ -1,12 +1,14 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
@@ -37,9 +39,13 @@ func meetSlurm(ctx context.Context, r *runner, pause time.Duration) (*Result, er
 		}
 	}()
 	rpc.Sleep(ctx, pause)
-	var err error
-	if r.self, err = slurm.Identify(ctx, patience(&r.Config, r.emit)); err != nil && overtaken() {
-		return &Result{Outcome: Stopped, Reason: "stopped waiting for Slurm: " + err.Error()}, nil
+	self, err := slurm.Identify(ctx, patience(&r.Config, r.emit))
+	if r.self = cmp.Or(self, r.self); err != nil && overtaken() {
+		cause := ending.Outage
+		if slices.ContainsFunc(r.signalsSoFar(), isRequest) {
+			cause = ending.Signal
+		}
+		return &Result{Outcome: Stopped, Cause: cause, Reason: "stopped waiting for Slurm: " + err.Error()}, nil
 	}
 	return nil, err
 }

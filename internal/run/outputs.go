@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
@@ -74,7 +75,7 @@ func (r *runner) setOutputsAside(ctx context.Context, p supervisor.Plan, status 
 	if errors.As(err, new(outputs.RefusedError)) {
 		outcome = GaveUp
 	}
-	return &Result{Outcome: outcome, Reason: err.Error(), Launches: p.Number - 1}, nil
+	return &Result{Outcome: outcome, Cause: ending.Outage, Reason: err.Error(), Launches: p.Number - 1}, nil
 }
 
 func (r *runner) epochOf(status *pb.Status) outputs.Epoch {

@@ -55,16 +55,15 @@ func Attach(root *cobra.Command) {
 	}
 }
 
-func apply(cmd *cobra.Command, path string) error {
+// apply returns the first error. It still sets all that it can, since a command may have to tell of that error.
+func apply(cmd *cobra.Command, path string) (first error) {
 	var file map[key]setting
 	if path != "" {
 		path, err := vfs.Abs(path)
 		if err != nil {
 			return err
 		}
-		if file, err = readFile(path, cmd.Root()); err != nil {
-			return err
-		}
+		file, first = readFile(path, cmd.Root())
 		// The agents that this command starts read the same file.
 		if err := os.Setenv(fileVariable, path); err != nil {
 			return err
@@ -82,10 +81,10 @@ func apply(cmd *cobra.Command, path string) error {
 			s.value = cmp.Or(switchWords[strings.ToLower(s.value)], s.value)
 		}
 		if err := cmd.Flags().Set(flag.Name, s.value); err != nil {
-			return errcode.New(errcode.Invalid, "%s: %w; see `%s --help`", s.origin, err, cmd.CommandPath())
+			first = cmp.Or[error](first, errcode.New(errcode.Invalid, "%s: %w; see `%s --help`", s.origin, err, cmd.CommandPath()))
 		}
 	}
-	return nil
+	return first
 }
 
 var switchWords = map[string]string{"yes": "true", "on": "true", "no": "false", "off": "false"}

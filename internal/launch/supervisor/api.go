@@ -111,10 +111,8 @@ type Observation struct {
 	Probed *Exit
 	// HandedOver is set once, when the leader has answered an offer of the job.
 	HandedOver *Exit
-	// HeirRuns says that the job has come back from an allocation which the scheduler has yet to end.
-	HeirRuns bool
-	// HeirFinished says that it has come back although it has finished there.
-	HeirFinished bool
+	// HeirsFate is that of the allocation from which the job has come back.
+	HeirsFate HeirsFate
 	// SigwatchSignalled says that a signal has ended the last launch's sigwatch.
 	SigwatchSignalled bool
 	// Relaunch is a rank's reason why the running launch can save nothing, though its program may not mind. The next one can,
@@ -123,6 +121,16 @@ type Observation struct {
 	// NextStart is when keepers can expect the job's next allocation, or zero.
 	NextStart time.Time
 }
+
+// HeirsFate is what the scheduler and the store say of an allocation that has had the job.
+type HeirsFate int
+
+const (
+	HeirGone     HeirsFate = iota
+	HeirUnasked            // no answer has come yet
+	HeirMayRun             // the scheduler has yet to end it, or the store does not answer
+	HeirFinished           // the job has, there
+)
 
 // Exit is how a job's processes ended. failure is empty if all succeeded.
 type Exit struct {

@@ -23,7 +23,7 @@ func TestAnExitOf0AfterASignalToTheStepsIsAStop(t *testing.T) {
 		}
 		w.pass(time.Second)
 		w.wantEnd(Stopped, "after a signal")
-		require.True(t, w.outcome.Requeue)
+		require.True(t, w.outcome.wantsAnother())
 	}
 }
 
