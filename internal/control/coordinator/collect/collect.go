@@ -129,11 +129,11 @@ func (co *Collector) Step(verifying []uint64) {
 		co.begunHere[run.Id] = true
 	}
 	co.noteCallsMade()
-	co.forgetStrays()
+	forgetStrays(co)
 }
 
 // forgetStrays drops the runs whose time is up, and of which no node lists a copy any more.
-func (co *Collector) forgetStrays() {
+func forgetStrays(co *Collector) {
 	if len(co.strays) == 0 || co.term.Since(co.straysSwept) < timing.Sweep {
 		return
 	}
