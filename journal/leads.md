@@ -25,7 +25,6 @@ These cost time or end in an error, as far as is known. They were not tried agai
 - On Slurm 25.05, the plain `srun` of `TestSrunWithNodesInAScript` landed on the dead node, and the test failed.
 - After the change to one beat, a recorder saw six pauses of 0.36 to 0.48 s on a machine with a load of up to 137, and none before it. That is within promise 6, but has not been repeated on a quiet machine.
 - `fortran-wait-repeats-unrecorded.sh` hung once on an overloaded machine, and [never again](flakes-after-0.6.0.md#not-traced).
-- If ranks that do not share one advice stop at different steps, a hand-over waits for them and says nothing of the cause. The tests' `counter.c` did so in 1 of 40 runs of `lobby-agent-not-restarted.sh`, and in none of 60 once its ranks agreed.
 - A first leg of a watched program that does nothing may pass for finished, if the store has a spin-up's checkpoint. That comes from reading.
 - A restore copies and sums all of an output's saved rows, at about 4 s a GiB, where a copy needs 0.5.
 

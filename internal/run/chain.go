@@ -241,6 +241,9 @@ func (c *chain) takeBack(ctx context.Context, heir string) {
 func (c *chain) heedSignals(ctx context.Context) {
 	for heeded := 0; rpc.Sleep(c.acting, waits.LookEvery); {
 		f := ending.Facts{Job: ending.Chain, Outcome: Stopped, Cause: ending.Signal, Signals: c.runner.signalsSoFar(), Advanced: true}
+		if last := c.runner.latest.Load(); facts.Donates(last, c.own.Allocation) && !facts.WithKeepers(last) {
+			f.Place = ending.WithHeir // which is on trial
+		}
 		if slices.ContainsFunc(f.Signals[heeded:], isRequest) {
 			var asked time.Time
 			if f.Standing, asked = c.runner.ender.standing(c.acting, nil); ending.Decide(f).Fate == ending.ByPerson {

@@ -26,9 +26,11 @@ import (
 
 // ender ends a run. It may do so twice: as Slurm ends the allocation, and after the last drain.
 type ender struct {
-	r    *runner
-	mu   sync.Mutex
-	told string // the event
+	r     *runner
+	life  context.Context // of the whole run
+	ended bool
+	mu    sync.Mutex
+	told  string // the event
 }
 
 // Refuse ends a `kedge run` that cannot even be described to Run.
@@ -93,6 +95,7 @@ func (e *ender) endAtTerm(ctx context.Context, result Result) {
 	if result.Outcome == Finished || ctx.Err() != nil { // it is about to end by itself
 		return
 	}
+	ctx = e.life // the end of the drain must not cut a question short, and so change its answer
 	e.lookForHalt(ctx, result)
 	f := r.facts(result, nil)
 	if f.Hindered = f.Hindered || pending; result.Keepers == "" && !r.SameNodes {
@@ -136,6 +139,10 @@ func (e *ender) settle(ctx context.Context, result Result, f ending.Facts, isLas
 	r := e.r
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.ended {
+		return result, f.Err
+	}
+	e.ended = isLast
 	var asked time.Time
 	f.Standing, asked = e.standing(ctx, r.emit)
 	if f.GotNowhere() {

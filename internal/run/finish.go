@@ -56,7 +56,9 @@ func (r *runner) conclude(ctx context.Context, s supervisor.Supervisor, result R
 		r.leg.end(ctx, r, &result)
 	}
 	r.ender.lookForHalt(ctx, result)
-	r.noticed = r.noticed || h.Last.GetFork() != ""
+	if h.Last.GetFork() != "" {
+		r.noticed = true
+	}
 	if last := r.ender.lastPost(result, err, r.last, s); last.state != "" && !errors.Is(context.Cause(ctx), errReplaced) {
 		r.starting.makeWay()
 		r.poster.post(last)

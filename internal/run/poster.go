@@ -47,7 +47,7 @@ type poster struct {
 	refused         atomic.Bool // the last write, for a reason that will not pass
 }
 
-func startPoster(ctx context.Context, location string, before *pb.Notice, ranksStay func() uint64) (*poster, error) {
+func startPoster(ctx context.Context, location string, before *pb.Notice, sign func(*pb.Notice)) (*poster, error) {
 	st, err := store.Open(location)
 	if err != nil {
 		return nil, err
@@ -74,10 +74,10 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, ranksS
 				return
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waits.PostTimeout)
-			n := &pb.Notice{State: due.state, Reason: strings.ToValidUTF8(due.reason, "?"), RanksStay: ranksStay(), Strays: due.strays,
+			n := &pb.Notice{State: due.state, Reason: strings.ToValidUTF8(due.reason, "?"), Strays: due.strays,
 				StartUpMs: p.startUp.Load(), Left: due.left, Closed: p.closed.Load(), Reached: p.reached.Load(), Offered: due.offered,
 				Blames: *p.blames.Load(), Rhythm: p.rhythm.Load()}
-			if n.Left == nil && facts.NewestDurable(due.last).GetId() < before.GetLeft().GetId() {
+			if sign(n); n.Left == nil && facts.NewestDurable(due.last).GetId() < before.GetLeft().GetId() {
 				n.Left = before.Left
 			}
 			err := jobstate.PostWith(ctx, st, due.last, n)
@@ -157,6 +157,26 @@ func (c *Config) lastNotice(ctx context.Context, limit time.Duration) (n *pb.Not
 		return err
 	})
 	return n, err
+}
+
+// sign adds to a notice what the try knows. By the count of halts, a later allocation can tell of one that this run never heard.
+func (t *try) sign(n *pb.Notice) {
+	n.RanksStay = t.site.stayingScript()
+	if count, known := t.halt().Before(); known {
+		n.Allocation, n.Halts = t.site.allocation, count
+	}
+}
+
+// lastHalted returns the allocation of the job's last `kedge run` if the user has halted that, and when it last wrote its notice.
+// What cannot be read shows no halt, and the start then waits for the store.
+func lastHalted(ctx context.Context, c *Config) (allocation string, since time.Time) {
+	n, _ := c.lastNotice(ctx, timing.StoreRead)
+	if n.GetAllocation() == "" {
+		return "", time.Time{}
+	} else if entry, _ := lastEntry(ctx, c.Store); entry.GetHalts() <= n.Halts {
+		return "", time.Time{}
+	}
+	return n.Allocation, time.UnixMilli(n.UnixMs)
 }
 
 // lastRun also reports whether that one may have left ranks behind, as when its own node died. A damaged notice cannot deny that, nor show that the job came to its end.

@@ -125,7 +125,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	r := newRunner(c)
-	r.abort, r.leg = abort, leg{Request: c.Leg}
+	r.abort, r.ender.life, r.leg = abort, ctx, leg{Request: c.Leg}
 	defer r.hook.Close()
 	if refusal != nil {
 		return r.ender.end(ctx, Result{}, refusal)

@@ -57,6 +57,7 @@ type runner struct {
 	signals []os.Signal
 
 	signalled atomic.Pointer[time.Time] // when the last came
+	latest    atomic.Pointer[pb.Status] // the last that a supervisor was given, of any allocation
 }
 
 func newRunner(c Config) *runner {
@@ -182,6 +183,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		if err := r.site.reserve.deliver(ctx, &o); err != nil {
 			return Result{}, err
 		}
+		r.latest.Store(r.last)
 		heir := s.History().Heir
 		d := s.Decide(o)
 		if h := s.History(); h.Launches > 0 && h.Last != nil {

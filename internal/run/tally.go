@@ -4,7 +4,9 @@ import (
 	"context"
 	"sync"
 
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/launch/turns"
+	"halyard.example/kedge/internal/launch/waits"
 )
 
 // tally keeps the store's count of allocations in a row that have reached no later step. It is part of a chain's state, also with --requeue alone.
@@ -20,7 +22,7 @@ func (t *tally) add(ctx context.Context, r *runner) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.added {
-		_, err := amendTurns(ctx, r, 0, func(s *turns.State) error {
+		err := amendBriefly(ctx, r, func(s *turns.State) error {
 			if t.count == 0 { // a change may be tried again after it has taken effect
 				t.count = s.Barren + 1
 			}
@@ -36,12 +38,24 @@ func (t *tally) add(ctx context.Context, r *runner) int {
 	return t.count
 }
 
+// amendBriefly leaves most of Slurm's KillWait for the requeue.
+func amendBriefly(ctx context.Context, r *runner, change func(*turns.State) error) error {
+	limit := timing.StoreRead
+	if r.ender.hasTerm() {
+		limit = waits.AskTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_, err := amendTurns(ctx, r, 0, change)
+	return err
+}
+
 // clear begins the count anew.
 func (t *tally) clear(ctx context.Context, r *runner) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.cleared {
-		_, err := amendTurns(ctx, r, 0, func(s *turns.State) error { s.Barren = 0; return nil })
+		err := amendBriefly(ctx, r, func(s *turns.State) error { s.Barren = 0; return nil })
 		t.cleared = err == nil
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
+	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/supervisor"
 )
 
@@ -101,6 +102,11 @@ func (r *runner) openSite(ctx context.Context) (*Result, error) {
 	if result, err := r.leg.begin(ctx, r); result != nil || err != nil {
 		return result, err
 	}
+	if r.self.IsRequeued() && !r.isErrand() && r.Ensemble.Place == "" { // a member has its card for this
+		if halted, _ := lastHalted(ctx, &r.Config); slurm.IsRequeueOf(halted) {
+			return &Result{Outcome: Stopped, Cause: ending.Halt, Reason: "the job was halted in " + halted + ", before Slurm requeued it, so submit it again to go on"}, nil
+		}
+	}
 	if r.takesOver {
 		if err := r.findPredecessor(ctx); err != nil {
 			return nil, err
@@ -135,7 +141,7 @@ func (r *runner) newSupervisor(ctx context.Context) (supervisor.Supervisor, erro
 		return nil, err
 	}
 	r.site.afterFinish, r.site.stayed = before.GetState() == jobstate.Finished, before.GetRanksStay()
-	if r.poster, err = startPoster(ctx, r.Store, before, r.site.stayingScript); err != nil {
+	if r.poster, err = startPoster(ctx, r.Store, before, r.try.sign); err != nil {
 		return nil, err
 	}
 	config := r.site.supervision()

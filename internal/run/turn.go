@@ -58,10 +58,19 @@ func runInTurn(ctx context.Context, r *runner) (Result, error) {
 func (c *chain) askForTurn(ctx context.Context) (way entrance, _ *Result, _ error) {
 	r := c.runner
 	var verdict turns.Verdict
+	missedHalt := false
 	decide := func(s *turns.State) (err error) {
 		r.hadStore = r.hadStore || s.Phase != ""
 		if before, calls := c.Predecessor(); s.Phase == "" && calls {
 			*s = turns.State{Place: s.Place, Phase: turns.Calling, Holder: turns.Member{Allocation: before, Job: slurm.JobOf(before), End: c.own.Began}, Queued: []string{c.own.Job}}
+		}
+		// Its holder may never have heard of a halt. One that has, and lives, does the same.
+		if halted, since := lastHalted(ctx, &r.Config); halted != "" && halted == s.Holder.Allocation && halted != c.own.Allocation {
+			if slurm.IsRequeueOf(halted) {
+				s.Queue(c.own.Job)
+			}
+			missedHalt = missedHalt || s.Phase != turns.Over
+			s.End("the job was halted in "+halted, since)
 		}
 		verdict = turns.Decide(s, c.own, func(allocation string) (turns.Fate, time.Time) {
 			fate, ended, unknown := c.endOf(ctx, allocation, s.Holder.Began)
@@ -97,7 +106,7 @@ func (c *chain) askForTurn(ctx context.Context) (way entrance, _ *Result, _ erro
 		if verdict.InDoubt {
 			left.Cause = ending.Doubt
 		}
-		if others := slices.DeleteFunc(s.Ending.Dismissed, func(id string) bool { return id == c.own.Job }); verdict.Ended && len(others) > 0 {
+		if others := slices.DeleteFunc(s.Ending.Dismissed, func(id string) bool { return id == c.own.Job }); (verdict.Ended || missedHalt) && len(others) > 0 {
 			c.cancel(ctx, others)
 		}
 		return way, left, nil

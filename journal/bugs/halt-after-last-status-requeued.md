@@ -18,6 +18,6 @@ If no leader answers within 3 s, the job must still be requeued, or a lost node 
 | Let the halt wait until `kedge run` has seen it | The halt must also succeed when `kedge run` is dead, so a timeout would decide. |
 | Let the requeued job see the halt and exit, as a member of an ensemble does | The job waits in the queue for nothing, and takes its nodes for a moment. |
 
-**What is left.** A halt is still lost if `kedge run` can reach neither the leader nor the store's record of it, while the user reaches the leader.
+A halt that `kedge run` never hears is found by [the next allocation](slurm-restarts-halted-job.md).
 
 **Cost.** One command and one read for each requeue.

@@ -9,11 +9,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -986,6 +987,8 @@ type Notice struct {
 	Closed        bool                   `protobuf:"varint,170,opt,name=closed,proto3" json:"closed,omitempty"`                                      // the last run came to its own end, so the job may have nothing left to do
 	Reached       *Outcome               `protobuf:"bytes,172,opt,name=reached,proto3" json:"reached,omitempty"`                                     // the newest checkpoint after the last run
 	Offered       bool                   `protobuf:"varint,171,opt,name=offered,proto3" json:"offered,omitempty"`                                    // it has stopped only for a hand-over, and the store log says whether that was made
+	Allocation    string                 `protobuf:"bytes,840,opt,name=allocation,proto3" json:"allocation,omitempty"`                               // whose `kedge run` has written it; absent up to release 0.7.0
+	Halts         uint64                 `protobuf:"varint,841,opt,name=halts,proto3" json:"halts,omitempty"`                                        // the store log's count as that began, so any more were meant for it
 	FollowsUnixMs int64                  `protobuf:"varint,200,opt,name=follows_unix_ms,json=followsUnixMs,proto3" json:"follows_unix_ms,omitempty"` // of an aside: the time of the notice that it stands in for, or 0 if the store has none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1117,6 +1120,20 @@ func (x *Notice) GetOffered() bool {
 		return x.Offered
 	}
 	return false
+}
+
+func (x *Notice) GetAllocation() string {
+	if x != nil {
+		return x.Allocation
+	}
+	return ""
+}
+
+func (x *Notice) GetHalts() uint64 {
+	if x != nil {
+		return x.Halts
+	}
+	return 0
 }
 
 func (x *Notice) GetFollowsUnixMs() int64 {
@@ -2404,7 +2421,7 @@ const file_status_proto_rawDesc = "" +
 	"\aunasked\x18\x05 \x01(\bR\aunasked\x12#\n" +
 	"\runattended_ms\x18\x06 \x01(\x03R\funattendedMs\x12\x1d\n" +
 	"\n" +
-	"given_back\x18\a \x01(\bR\tgivenBack\"\xc7\x03\n" +
+	"given_back\x18\a \x01(\bR\tgivenBack\"\xff\x03\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -2420,7 +2437,11 @@ const file_status_proto_rawDesc = "" +
 	"\x06rhythm\x18\xad\x02 \x01(\v2\r.kedge.RhythmR\x06rhythm\x12\x17\n" +
 	"\x06closed\x18\xaa\x01 \x01(\bR\x06closed\x12)\n" +
 	"\areached\x18\xac\x01 \x01(\v2\x0e.kedge.OutcomeR\areached\x12\x19\n" +
-	"\aoffered\x18\xab\x01 \x01(\bR\aoffered\x12'\n" +
+	"\aoffered\x18\xab\x01 \x01(\bR\aoffered\x12\x1f\n" +
+	"\n" +
+	"allocation\x18\xc8\x06 \x01(\tR\n" +
+	"allocation\x12\x15\n" +
+	"\x05halts\x18\xc9\x06 \x01(\x04R\x05halts\x12'\n" +
 	"\x0ffollows_unix_ms\x18\xc8\x01 \x01(\x03R\rfollowsUnixMsJ\x04\b<\x10A\"A\n" +
 	"\x06Rhythm\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\x06R\acommand\x12\x1d\n" +

@@ -43,6 +43,9 @@ func (h *Halt) Hear(status *pb.Status, own bool) {
 // HearCount takes in the count of the store's log.
 func (h *Halt) HearCount(count uint64) { h.heard = h.heard || h.begun && count > h.earlierCount }
 
+// Before returns the count of those that were meant for others, and whether that is known.
+func (h Halt) Before() (count uint64, known bool) { return h.earlierCount, h.begun }
+
 // Heard reports whether there has been one.
 func (h Halt) Heard() bool { return h.heard }
 

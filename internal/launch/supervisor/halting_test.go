@@ -32,8 +32,8 @@ func TestAnHeirOfKeepersTakesASmallerSizeOrIsRequeued(t *testing.T) {
 		asks   bool
 		place  ending.Place
 	}{
-		"with sizes":              {kept, []int{3, 2}, true, ending.Here},
-		"with none":               {kept, nil, false, ending.Here},
+		"with sizes":               {kept, []int{3, 2}, true, ending.Here},
+		"with none":                {kept, nil, false, ending.Here},
 		"the other runs the model": {heldByA(2), []int{3, 2}, false, ending.WithHolder},
 	} {
 		l := NewLobby(Config{NodeWait: nodeWait, Sizes: c.sizes}, Shape{Allocation: "b", Names: []string{"n0", "n1", "n2"}}, c.status.Allocation, false, start)

@@ -226,6 +226,12 @@ func (s *supervisor) halt(run *pb.RunStatus) {
 		known = s.last.Run
 	}
 	why := s.stop.overdue(s.Observation, known, s.last.GetStoreError() != "" && s.headway.Still(s.Now, s.stop.since) > s.NodeWait)
+	if why == "" && s.Status != nil && s.pulse.died.IsZero() && !s.pulse.left { // ranks may well leave one by one now, and a script work on
+		why = s.pulse.hang(s.Now, run)
+	}
+	if left := run.GetSize() - run.GetConnected(); why != "" && run.GetConnected() > 0 && run.Connected < run.Size {
+		why += fmt.Sprintf("; %d of its %d ranks have left, so they may not have stopped at one step", left, run.Size)
+	}
 	if !s.pulse.seen && facts.Tells(s.Status) {
 		why = "it has not called Kedge yet"
 	}
@@ -303,7 +309,8 @@ func (s *supervisor) place() {
 	// New agents first wait out the lease of a cluster that died. The last of them join only after that.
 	limit, waited := s.NodeWait, s.Now.Sub(s.since)
 	if s.launches == 0 && s.layout.Joining && (s.Status == nil || s.Status.Waiting != "") {
-		limit, s.forming = max(limit, waits.JoinWait), waited
+		gathering := time.Duration(s.Status.GetSettings().GetRestoreWaitMs()) * time.Millisecond // a new leader waits so long for the last one's nodes
+		limit, s.forming = max(limit, waits.JoinWait+gathering), waited
 	} else if s.layout.Joining && missing == lateAgents { // the layout ends this wait by itself
 		waited, s.forming = 0, waited
 	} else if s.launches == 0 {

@@ -15,7 +15,14 @@ await job_said 'saved step 2'
 await holds list "j[-1]['step'] == 2 and j[-1]['state'] == 'durable'"
 scontrol update nodename='n[2-3]' state=resume
 await test -e starting
-control || { scancel 1; await job_ended; }
+if ! control; then
+  # The old job leaves as soon as the heir's leader lets it, so that is held up for a moment.
+  mapfile -t agents < <(pgrep -f '^[^ ]*kedge agent .*slurm-2[.]') # only this script's processes are in sight
+  kill -STOP "${agents[@]}"; scancel 1
+  within 2 job_said 'cancelled Slurm job'
+  kill -CONT "${agents[@]}"
+  await job_ended
+fi
 touch resume
 within 120 eval 'job_said "saved step 4" || [ -z "$(squeue -h -j 2 -o %i)" ]'
 show_job; squeue -t all
