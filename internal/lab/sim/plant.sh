@@ -46,6 +46,10 @@ plant no-confirmation control/coordinator/confirm/confirm.go 's/{ w.wanted = w.c
 plant no-wait-for-half control/coordinator/fleet/members.go 's/have >= need/have >= 0/'
 plant no-time-to-regroup control/coordinator/triage/deaths.go 's/mayYetFindLeader := /&false \&\& /'
 plant dead-node-awaited control/coordinator/triage/deaths.go 's/case tr.DownFor(n) < tr.worthWaiting(n):/case true:/'
+plant stalled-agent-is-lost control/coordinator/triage/deaths.go 's/wait = tr.stallWait()/wait = 0/'
+plant stragglers-unhailed control/coordinator/triage/hails.go 's/return c.sign == NoSign && /return false \&\& c.sign == NoSign \&\& /'
+plant stalled-host-hailed-once control/coordinator/triage/hails.go 's/case c.sign != Answers || /case true || /' TestAStalledAgentIsWaitedForWhileItsHostAnswers
+plant stragglers-falter control/coordinator/triage/deaths.go 's/(sign == Silent || /(sign != Refuses || /' TestStragglersDoNotPutOffTheVerdictOnTheLastLeadersRack
 plant no-barrier control/coordinator/fleet/members.go 's/} else if joining {/} else if false {/'
 plant no-recall control/coordinator/fleet/recall.go 's/!f.cat.JobHasSaved() || !f.AwaitsNodes()/true || !f.AwaitsNodes()/'
 plant no-restore-wait control/coordinator/restores/restores.go 's/if len(passed) > 0 && /if false \&\& /'
@@ -124,8 +128,12 @@ plant last-call-taken-for-unmade control/coordinator/collect/unknown.go 's/h.Seq
 
 plant memory-goes-unlooked control/coordinator/collect/gate.go 's/d.allowed = d.allowed || d.proof.Holds(g.co.ReadsBack(id))/& || g.co.shed[id] \&\& !g.soon(d)/' TestNoCopiesGoIfTheStoreCannotBeLookedAt
 
-plant read-back-bars-drains control/coordinator/tasks/admission.go 's/ts.readers += 1 - tasksOnly(n)/ts.readers += 1 - 0*tasksOnly(n)/' TestADrainBeginsBesideAReadBack
-plant read-back-never-yields control/coordinator/tasks/checks.go 's/if ts.slots.checks <= keep {/if true {/' TestTheJobsEndInterruptsAReadBackWhichThenResumes
+plant read-back-bars-drains control/coordinator/tasks/turns.go 's/if forRestore(n) {/if wants {/' TestADrainBeginsBesideAReadBack
+plant read-back-never-yields control/coordinator/tasks/queue.go 's/if ts.using.Verify.+ts.using.ReadBack. <= keep {/if true {/' TestTheJobsEndInterruptsAReadBackWhichThenResumes
+plant rewrite-waits-for-drain control/coordinator/tasks/queue.go 's/return u == Search || u == Rewrite/return false/' TestARewriteTakesADrainsSlotAtOnceAndGivesItBack
+plant restore-cancels-drain control/coordinator/tasks/queue.go 's/case t.done > 0 && /case false \&\& /' TestADrainKeepsItsWorkWhileARestoreReadsTheStore
+plant task-keeps-its-turn control/coordinator/tasks/turns.go 's/if slices.ContainsFunc(waiting, forRestore) {/if false {/' TestARestoresReaderTakesATasksTurn
+plant large-bundles-late control/coordinator/tasks/order.go 's/^const slack = .*/const slack = 0/' TestUnevenBundlesFillTheStore
 plant unread-called-intact control/coordinator/commands/series.go 's/subject != nil && !subject.missed ||/subject == nil || true ||/' TestAVerifyEndsBesideDrainsAndVouchesOnlyForWhatItHasRead
 plant pin-after-last-drain control/coordinator/commands/ending.go 's/if !d.ending {/if true {/' TestAfterTheLastDrainOnlyWhatIsDurableIsPinned
 plant read-backs-stop-saves control/coordinator/collect/gate.go 's/ || g.waiveReadBack()//' TestSavesGoOnInAnOutageWithThreeReadBacksWaiting
