@@ -12,4 +12,12 @@ run -- ./rank 20 >log 2>&1
 status=$?
 [ $status != 0 ] || right "the job has gone on"
 grep -qs cannot-start events || wrong "status $status, and no event: $(tail -n 1 log)"
-right "the event has come"
+# A bad flag may come before --notify, and a bad line before the setting.
+printf '[run]\nnode-wiat = 20m\nnotify = echo setting >>events\n' >late.conf
+for bad in '--hang-after PT10M' '--no-such-flag=1' '--config missing.conf'; do
+  # shellcheck disable=SC2086
+  "$K" run $bad --store "$S" --notify 'echo flag >>events' -- ./rank 20 2>>log
+done
+"$K" run --config late.conf --store "$S" -- ./rank 20 2>>log
+[ "$(tail -n 4 events | xargs)" = 'flag flag flag setting' ] || wrong "the events are $(xargs <events): $(cat log)"
+right "the events have come"
