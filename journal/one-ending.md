@@ -25,9 +25,9 @@ Slurm kills the process at the time limit, whatever the drain has left. So the s
 | Count in the Slurm job's comment | Sites and users' scripts keep their own data there, and successors copy it. |
 | Let the pause be the count | Chosen. A requeue resets the time of submission, so the next allocation reads the last pause as `EligibleTime` less `SubmitTime`, and takes the next longer one. |
 
-Slurm resets that time only when the last allocation has gone, so the pause looks shorter by the epilog, and is matched within 150 s. A pause that matches none, as after `StartTime=now`, begins the series again. The cost of a store that never returns is seven allocations of `--node-wait` each, over 21 hours. `stalled` is sent with the third pause.
+Slurm resets that time only when the last allocation has gone, so the pause looks shorter by the epilog, and is matched within 150 s. A pause that matches none, as after `StartTime=now`, begins the series again. With Slurm 22.05, a job that sat out a real pause of 5 minutes then took the one of 15. The cost of a store that never returns is seven allocations of `--node-wait` each, over 21 hours. `stalled` is sent with the third pause.
 
-A member of an ensemble gets no pause, since it would hold the other members back. So one that lacks its nodes in every allocation is still requeued without end. A member that could not even join is never requeued, since that would cut the others short, and it tells the user.
+A member of an ensemble gets no pause, since it would hold the other members back. The store's count still ends it at the eighth allocation. A member that could not even join is never requeued, since that would cut the others short, and it tells the user.
 
 ## What a run learns
 

@@ -127,7 +127,7 @@ func (f Facts) pace() (again bool, pause time.Duration) {
 	switch {
 	case !f.GotNowhere(), f.InARow > 0 && f.InARow < MostInARow:
 		return true, 0
-	case f.InARow > 0 && !hindered:
+	case f.InARow > 0 && !hindered, f.InARow >= MostInARow+len(pauses): // the second even if the pauses were left out
 		return false, 0
 	}
 	next := 1 + slices.IndexFunc(pauses, func(p time.Duration) bool { return (f.Paused - p).Abs() < pauseSlack })

@@ -158,6 +158,13 @@ func TestEndingsThatTheManualNames(t *testing.T) {
 	}
 }
 
+func TestAJobWhosePausesAreCutShortEndsToo(t *testing.T) {
+	f := Facts{Job: Requeue, Outcome: Stopped, Cause: Nodes, InARow: 7}
+	require.True(t, Decide(f).Requeue)
+	f.InARow++
+	require.Equal(t, Told, Decide(f).Fate)
+}
+
 // Whatever keeps it from getting on, a campaign ends, and is not quiet for more than about an hour of pauses.
 func TestNoCampaignGoesRoundForEver(t *testing.T) {
 	for _, cause := range []Cause{LeftEarly, Time, Nodes, Outage} {
