@@ -5,7 +5,7 @@
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 stepper_job
-MORE_CONF=$(echo KillWait=120; echo "JobRequeue=$(control && echo 1 || echo 0)") RACK=1 start_slurm 3
+MORE_CONF=$(echo KillWait=30; echo "JobRequeue=$(control && echo 1 || echo 0)") RACK=1 start_slurm 3
 cat >job.sh <<'M'
 #!/bin/sh
 echo >>starts
