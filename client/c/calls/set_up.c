@@ -37,6 +37,7 @@ static int check_not_begun_anew(kedge_t *k, const char *key, uint64_t place) {
 static void check_not_cut_short(kedge_t *k, const char *key, uint64_t place) {
   struct turns *t = &k->memos->turns;
   if (k->fields->failure) return; /* the program may end a loop that has failed from anywhere */
+  if (place != t->begun_at && k->fields->turn == REMEMBERING) kdg_give_draft_up(k, "a call in another place has ended it, as one that is inside it would");
   if (place != t->begun_at && !t->cut_at) t->cut_at = t->begun_at;
   else if (place == t->begun_at && place == t->cut_at)
     kdg_fail_loop(k, kdg_fail(k, KEDGE_EINVAL, "the set-up \"%.200s\" had another with that key inside it, which was skipped; "
