@@ -125,3 +125,46 @@ func BenchmarkPlanning(b *testing.B) {
 		})
 	}
 }
+
+// squares returns an index with the tiles of a square array, in rows or in columns.
+func squares(side int, byColumns bool) *bundle.Index {
+	s := bundle.Shard{}
+	for tile := range side * side {
+		row, column := tile/side, tile%side
+		if byColumns {
+			row, column = column, row
+		}
+		description := fmt.Sprintf("type=<f4\nshape=6,6\narray=u\nglobal=%d,%d\noffset=%d,%d\nhalo=1:1,1:1\n", 4*side, 4*side, 4*row, 4*column)
+		s.Regions, s.Bytes = append(s.Regions, bundle.Region{Name: fmt.Sprint("u", tile), Offset: s.Bytes, Bytes: 144, Description: description}), s.Bytes+144
+	}
+	return &bundle.Index{Shards: []bundle.Shard{s}}
+}
+
+func TestPlansOfAFewTilesEachLookAtFewOthers(t *testing.T) {
+	const side, plans = 256, 16
+	x := squares(side, false)
+	own, err := Of(x.Shards)
+	require.NoError(t, err)
+	saved, err := Join([]*pb.Atlas{own}, bundleName, nil)
+	require.NoError(t, err)
+	lookup, err := NewLookup(x)
+	require.NoError(t, err)
+	require.Less(t, lookup.Bytes, 32*side*side)
+	for _, byColumns := range []bool{false, true} {
+		looked := 0
+		for regions := range slices.Chunk(squares(side, byColumns).Shards[0].Regions, side*side/plans) {
+			var targets []*Target
+			for _, r := range regions {
+				b, _ := Parse(r)
+				targets = append(targets, b.Target(nil))
+			}
+			p := NewPlan(saved, targets)
+			excerpt := lookup.Excerpt(p)
+			_, err := p.Reads(excerpt)
+			require.NoError(t, err)
+			require.NoError(t, p.Complete())
+			looked += len(excerpt.Shards)
+		}
+		require.LessOrEqual(t, looked, 4*side*side)
+	}
+}

@@ -9,12 +9,15 @@ import (
 	"halyard.example/kedge/internal/format/bundle"
 )
 
-// mostKeptBytes is enough for about a million regions. It comes out of the agent's own allowance, where the garbage collector doubles it.
-const mostKeptBytes = 40 << 20
+// mostKeptBytes is enough for over a million regions. It comes out of the agent's own allowance, where the garbage collector doubles it.
+// A node gets keptForBlock more for each block that it restores, which is less than it holds of that block's description anyway.
+const mostKeptBytes, keptForBlock = 40 << 20, 64
 
-// Revisits serves ranks that ask for one array after another. Each array would otherwise
-// cost a read of whole indexes, and a small one a read of whole chunks.
+// Revisits serves a restore that takes cells from the same bundles many times: for ranks that ask for one array after another, or for
+// more blocks than one plan can have. Each time would otherwise cost a read of whole indexes, and a small array a read of whole chunks.
 type Revisits struct {
+	Blocks int // that are wanted, if that is known
+
 	mu        sync.Mutex
 	bundles   map[uint64]*visited // nil for one that had no room
 	keptBytes int
@@ -66,7 +69,7 @@ func (v *Revisits) keep(r *Reader) error {
 	} else if v.bundles == nil {
 		v.bundles = map[uint64]*visited{}
 	}
-	if v.bundles[r.Bundle.Id] = nil; v.keptBytes+lookup.Bytes <= mostKeptBytes {
+	if v.bundles[r.Bundle.Id] = nil; v.keptBytes+lookup.Bytes <= mostKeptBytes+keptForBlock*v.Blocks {
 		v.keptBytes += lookup.Bytes
 		v.bundles[r.Bundle.Id] = &visited{&Known{index: lookup.Index}, lookup}
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// blocksAtOnce bounds a plan, which takes about 5 KB for each block with a halo. Each plan reads the indexes anew.
+	// blocksAtOnce bounds a plan, which takes about 5 KB for each block with a halo.
 	blocksAtOnce = 16 << 10
 	// bundlesAtOnce is how many bundles a node takes cells from at a time, and cellWorkers is shared among them.
 	bundlesAtOnce, cellWorkers = 4, 8
@@ -49,7 +49,11 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish, revi
 			return errcode.New(errcode.NoRoom, "node %s cannot restore rank %d: %w; give the job more memory, or more nodes", host.Name, w.rank.id, err)
 		}
 	}
+	small := revisits != nil && wishes[0].bytes < bundle.ChunkBytes
 	for atOnce := blocksAtOnce; len(all) > 0; {
+		if revisits == nil && len(all) > atOnce {
+			revisits = &restore.Revisits{Blocks: len(all)}
+		}
 		batch := all[:min(atOnce, len(all))]
 		blocks, targets := make([]*arrays.Block, len(batch)), make([]*arrays.Target, len(batch))
 		for i, b := range batch {
@@ -59,7 +63,7 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish, revi
 		}
 		plan := arrays.NewPlan(route.Atlas, targets)
 		plan.Bounded = len(batch) > 1
-		if err := rd.fill(ctx, route, plan, revisits, wishes[0].bytes < bundle.ChunkBytes); errors.Is(err, arrays.ErrTooLarge) {
+		if err := rd.fill(ctx, route, plan, revisits, small); errors.Is(err, arrays.ErrTooLarge) {
 			atOnce = len(batch) / 2
 			continue
 		} else if err != nil {
@@ -103,7 +107,7 @@ func (rd *round) fill(ctx context.Context, route *pb.Route, plan *arrays.Plan, r
 		reads, err := plan.Reads(index)
 		if err != nil {
 			return err
-		} else if revisits != nil && small {
+		} else if small {
 			return revisits.ReadCells(ctx, r, reads)
 		}
 		return r.ReadCells(ctx, reads)

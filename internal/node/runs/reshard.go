@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,14 +24,17 @@ const reportedHashes = 2 * arrays.MaxArrays
 
 // resharding is the part of a round that gives ranks other blocks than they saved.
 type resharding struct {
-	waiting  []*wish              // for the other ranks
-	blocks   []*snapshot.Region   // that the leader has been asked about
-	needs    map[arrays.Need]bool // of those
-	sent     *pb.Wish
+	waiting  []*wish         // for the other ranks
+	sent     *pb.Wish        // changes under both locks
 	life     context.Context // of the gatherings, or nil before the first
 	cancel   context.CancelFunc
 	workers  *semaphore.Weighted // of roundWorkers
 	revisits *restore.Revisits   // nil until a rank wishes again, as one that loads by value does for each field
+
+	// A million blocks take seconds to parse, so this guards the rest, in place of the host's lock. It is taken first.
+	asking sync.Mutex
+	blocks []*snapshot.Region   // that the leader has been asked about
+	needs  map[arrays.Need]bool // of those
 }
 
 // wish is the blocks that one rank wants.
@@ -94,6 +98,7 @@ func (k *rank) NoteArrays(hashes []uint64, loaded map[string]int64) {
 
 // Reshard implements snapshot.Resharder.
 func (k *rank) Reshard(ctx context.Context, regions []snapshot.Region, bytes int64) ([]snapshot.Filled, error) {
+	invalid := k.checkBlocks(regions)
 	k.host.Lock()
 	defer k.host.Unlock()
 	k.run.called(false)
@@ -108,7 +113,11 @@ func (k *rank) Reshard(ctx context.Context, regions []snapshot.Region, bytes int
 	k.restore.stop()
 	rs := &recovery{round: rd, wished: true}
 	k.restore = rs
-	w, err := k.newWish(ctx, regions, bytes)
+	var w *wish
+	err := invalid
+	if err == nil {
+		w, err = k.newWish(ctx, regions, bytes)
+	}
 	if err == nil {
 		rd.resharding.waiting = append(rd.resharding.waiting, w)
 		if again { // the other ranks may be waiting for this one
@@ -136,13 +145,17 @@ func (k *rank) Reshard(ctx context.Context, regions []snapshot.Region, bytes int
 	return w.filled, nil
 }
 
-func (k *rank) newWish(ctx context.Context, regions []snapshot.Region, bytes int64) (*wish, error) {
-	w := &wish{rank: k, recovery: k.restore, blocks: regions, bytes: bytes, filled: make([]snapshot.Filled, len(regions))}
+func (k *rank) checkBlocks(regions []snapshot.Region) error {
 	for _, r := range regions {
 		if b, err := arrays.Parse(r); b == nil {
-			return nil, errcode.New(errcode.Invalid, "region %q of rank %d is no block (%v); give its global shape and offset", r.Name, k.id, err)
+			return errcode.New(errcode.Invalid, "region %q of rank %d is no block (%v); give its global shape and offset", r.Name, k.id, err)
 		}
 	}
+	return nil
+}
+
+func (k *rank) newWish(ctx context.Context, regions []snapshot.Region, bytes int64) (*wish, error) {
+	w := &wish{rank: k, recovery: k.restore, blocks: regions, bytes: bytes, filled: make([]snapshot.Filled, len(regions))}
 	buffer, err := k.host.sources.TakeBuffer(ctx, k.id, bytes, k.restore.round.noRoomFor(k.id))
 	if err != nil {
 		return nil, err
@@ -151,7 +164,7 @@ func (k *rank) newWish(ctx context.Context, regions []snapshot.Region, bytes int
 	return w, nil
 }
 
-// blockOf parses a region that newWish has checked.
+// blockOf parses a region that checkBlocks has checked.
 func blockOf(r *snapshot.Region) *arrays.Block {
 	b, _ := arrays.Parse(*r)
 	return b
@@ -174,28 +187,16 @@ func (rd *round) reviewWishes() {
 func (rd *round) sendWishes() {
 	host, r := rd.run.host, &rd.resharding
 	wishes := r.waiting
-	var err error
-	if r.addNeeds(rd.choice.GetRoute().GetAtlas(), wishes) || r.sent == nil {
-		// A random start keeps the answer to an earlier agent's wish from passing for this one's.
-		r.sent = &pb.Wish{Serial: cmp.Or(r.sent.GetSerial(), rand.Uint32N(1<<31)) + 1}
-		r.sent.Atlas, err = arrays.Wish(func(yield func(*arrays.Block) bool) {
-			for _, region := range r.blocks {
-				if !yield(blockOf(region)) {
-					return
-				}
-			}
-		})
-		host.Notify()
-	}
 	if r.workers == nil {
 		r.workers = semaphore.NewWeighted(roundWorkers)
 	}
 	if r.life == nil {
 		r.life, r.cancel = context.WithCancel(host.Life)
 	}
-	ctx, serial, revisits := r.life, r.sent.Serial, r.revisits
+	ctx, saved, revisits := r.life, rd.choice.GetRoute().GetAtlas(), r.revisits
 	r.waiting = nil
 	go func() {
+		serial, err := rd.ask(saved, wishes)
 		if err == nil {
 			err = rd.gather(ctx, serial, wishes, revisits)
 		}
@@ -210,6 +211,30 @@ func (rd *round) sendWishes() {
 			w.rank.restoreNews.Fire()
 		}
 	}()
+}
+
+// ask returns the serial of the question to the leader that covers the wishes.
+func (rd *round) ask(saved *pb.Atlas, wishes []*wish) (serial uint32, err error) {
+	host, r := rd.run.host, &rd.resharding
+	r.asking.Lock()
+	defer r.asking.Unlock()
+	if !r.addNeeds(saved, wishes) && r.sent != nil {
+		return r.sent.Serial, nil
+	}
+	// A random start keeps the answer to an earlier agent's wish from passing for this one's.
+	wish := &pb.Wish{Serial: cmp.Or(r.sent.GetSerial(), rand.Uint32N(1<<31)) + 1}
+	wish.Atlas, err = arrays.Wish(func(yield func(*arrays.Block) bool) {
+		for _, region := range r.blocks {
+			if !yield(blockOf(region)) {
+				return
+			}
+		}
+	})
+	host.Lock()
+	defer host.Unlock()
+	r.sent = wish
+	host.Notify()
+	return wish.Serial, err
 }
 
 // addNeeds reports whether the wishes may need bundles that no earlier one did.
