@@ -162,11 +162,7 @@ func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint
 func load(ctx context.Context, st store.Store, claim *pb.Ledger, find ledger.Finder, spare *catalog.Spare, beat func(context.Context) error) (cat catalog.Catalog, err error) {
 	manifests := map[uint64]*pb.Record{}
 	var last *pb.Record
-	newestFirst := slices.Clone(claim.Durable)
-	slices.Reverse(newestFirst)
-	if err := readAll(ctx, st, newestFirst, beat, func(ctx context.Context, d *pb.DurableEntry) (*pb.Record, error) {
-		return find(ctx, st, claim, d)
-	}, func(d *pb.DurableEntry, record *pb.Record) {
+	if err := readManifests(ctx, st, claim, find, beat, func(d *pb.DurableEntry, record *pb.Record) {
 		if record == nil {
 			return
 		}
@@ -234,26 +230,30 @@ func together(st store.Store, reads ...func() error) error {
 	return store.Each(st, len(reads), func(i int) error { return reads[i]() })
 }
 
-// readAll reads a few things at a time, and passes them to take in order. It calls beat, if set, after each full batch, and during a slow one.
-func readAll[K, V any](ctx context.Context, st store.Store, keys []K, beat func(context.Context) error, read func(context.Context, K) (V, error), take func(K, V)) error {
-	for batch := range slices.Chunk(keys, manifestsPerBeat) {
-		values := make([]V, len(batch))
+// readManifests reads those that claim lists, many at a time, and passes them to take, the newest first. It calls beat, if set, between two batches, and during a slow one.
+func readManifests(ctx context.Context, st store.Store, claim *pb.Ledger, find ledger.Finder, beat func(context.Context) error, take func(*pb.DurableEntry, *pb.Record)) error {
+	left := slices.Clone(claim.Durable)
+	slices.Reverse(left)
+	for bundles := 0; len(left) > 0; {
+		batch := left[:min(len(left), ledger.CheckpointsAtOnce(bundles))]
+		records := make([]*pb.Record, len(batch))
 		stop := keepBeating(ctx, st, beat)
 		err := store.Each(st, len(batch), func(i int) error {
 			return briefly(ctx, func(ctx context.Context) (err error) {
-				values[i], err = read(ctx, batch[i])
+				records[i], err = find(ctx, st, claim, batch[i])
 				return err
 			})
 		})
 		stop()
-		if err == nil && beat != nil && len(batch) == manifestsPerBeat {
+		if left = left[len(batch):]; err == nil && beat != nil && len(left) > 0 {
 			err = briefly(ctx, beat)
 		}
 		if err != nil {
 			return err
 		}
-		for i, key := range batch {
-			take(key, values[i])
+		for i, d := range batch {
+			bundles = max(bundles, len(records[i].GetBundles()))
+			take(d, records[i])
 		}
 	}
 	return nil

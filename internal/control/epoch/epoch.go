@@ -23,8 +23,6 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-const manifestsPerBeat = 8
-
 // Watcher follows the store log and the lease for one agent. It compares no
 // clocks: a lease has lapsed when this agent has seen it stand still for long enough.
 type Watcher struct {

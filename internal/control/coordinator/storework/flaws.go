@@ -13,14 +13,12 @@ import (
 	"halyard.example/kedge/internal/control/patrol"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
-const (
-	looksAtOnce = 8
-	// lookRetry leaves the store to other work, which every failure holds up for a moment.
-	lookRetry = 4 * timing.StoreRetry
-)
+// lookRetry leaves the store to other work, which every failure holds up for a moment.
+const lookRetry = 4 * timing.StoreRetry
 
 // flawState serves to find what the store lacks of the checkpoints that it should have, and to write that again.
 type flawState struct {
@@ -59,7 +57,7 @@ func (w *Work) LookedAt(k *pb.Checkpoint, since time.Time) bool {
 
 func (w *Work) startLook(k *pb.Checkpoint) {
 	l := w.lookOf(k)
-	if l.running || w.looking >= looksAtOnce || w.term.Since(l.failed) <= lookRetry {
+	if l.running || w.looking >= ledger.CheckpointsAtOnce(k.Record.BundleCount()) || w.term.Since(l.failed) <= lookRetry {
 		return
 	}
 	l.running, l.began = true, w.term.Now()
