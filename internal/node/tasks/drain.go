@@ -107,8 +107,9 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	// The store waits for a whole piece or part, though that may stand for gigabytes of a state that hardly varies.
 	if d.file.end < progress.Awaited {
 		done = max(done, d.covered-bestRatio*wholePieces(d.file.end-counted))
-		moved = max(moved, (done-before)/bestRatio)
 	}
+	// Rounds are sized by what chunks are expected to take, so the pace must count them alike, or the store would seem slow.
+	moved = max(moved, (done-before)/bestRatio)
 	d.drained.Store(max(before, done))
 	if err != nil || d.file.ended && progress.Freed == d.file.end {
 		return round, err
