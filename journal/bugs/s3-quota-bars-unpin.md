@@ -21,3 +21,12 @@ In that build, an unpin with no agents whose entry found no room deleted the che
 
 **A second look.** Only a deletion gets through such a bucket, and no deletion can stand for an unpin, or a purge would unpin too. So the script still fails.
 But the user may delete the pin's bundles by hand. That was run once on MinIO: the unpin then succeeded, as soon as the server had counted again, and the other two pins stayed durable. The failed unpin now names that way.
+
+**A third look.** That only a deletion gets through was wrong. On a MinIO bucket of 30 MB with a quota of 24, a write of no bytes and a copy were refused. But it took a tag on an object, and the exclusive end of an upload whose part had been sent while there was room. Each gives a design, and neither was built beyond that trial.
+
+| Design | Why not |
+|---|---|
+| Send the next log entry ahead, as an unfinished upload, and end it for the unpin | It keeps promise 11. But parts under 5 MiB cannot be joined, so each pin needs an entry of its own, sent anew after every real entry. MinIO deletes unfinished uploads after a day by default, and a directory has no such thing. |
+| A tag on the newest entry stands for the tombstone | A purge cannot forge it, as it can a deletion. But a tag is not exclusive, so it fences nobody. It needs a right that the job's keys may lack, every reader of the log must ask for it, and a backup leaves it out. |
+
+Both rest on what one server happens not to count. So the script still fails.
