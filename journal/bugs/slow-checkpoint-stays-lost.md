@@ -8,6 +8,8 @@ Script: `test/privileged/store/slow-checkpoint-stays-lost.sh`. A model found it,
 
 **Fix.** A drain that is waited for lasts until every second read has ended, and the log has what those found.
 
-**Left.** If the agents are killed during that read, the log keeps its word until `kedge verify`. The better rule is that a glance which times out is never logged as a loss. That needs a third state for a checkpoint, and was not tried.
+**The rule.** That still left the loss in the log if the agents were killed during the read. So a glance is now never logged as a loss. Its checkpoint is marked as unsearched, which no unread one was before, so no new state was needed. The second read finds it, or logs the loss. `TestOnlyTheSecondReadOfAManifestLogsItsLoss` shows that.
+
+Never to log an unread manifest as lost would be simpler. But a log that lists a missing directory as sound is taken for one that does not match its store.
 
 **What failed.** The first fix waited for the log only once the checkpoint's files had been looked at too. The script then failed in 1 run of 6. With the wait from the moment that it is found, it passed 14 of 14.

@@ -21,6 +21,9 @@ func (c Catalog) AwaitsMendingEntry(k *pb.Checkpoint) bool {
 	return Secure(k) && (slices.ContainsFunc(c.Stored.Durable, flawed) || slices.ContainsFunc(c.Pending.GetDurable(), flawed))
 }
 
+// Glanced reports whether k is unread after only a short try, and may just be slow. Nothing can use it yet, but the store log does not call it lost.
+func Glanced(k *pb.Checkpoint) bool { return k != nil && Unread(k) && k.Health.Unsearched }
+
 // Filled reports whether k's directory has a good file for each bundle, so that a manifest may list them.
 func Filled(k *pb.Checkpoint) bool {
 	return k.Dir != "" && !k.Health.Unsearched && len(k.Health.Bad) == 0 && !slices.Contains(k.Written, false)

@@ -25,7 +25,7 @@ func (c editor) numberNextLedger() {
 	for _, k := range c.Checkpoints {
 		if k.InStore() {
 			entry.Durable = append(entry.Durable, &pb.DurableEntry{
-				Id: k.Record.Id, Dir: k.Dir, Lost: k.Lost() || k.Health.NoManifest, LostBundle: k.Health.LostBundle, Bad: slices.Clone(k.Health.Bad), PassedOver: k.PassedOver, StoredBytes: k.StoredBytes,
+				Id: k.Record.Id, Dir: k.Dir, Lost: (k.Lost() || k.Health.NoManifest) && !Glanced(k), LostBundle: k.Health.LostBundle, Bad: slices.Clone(k.Health.Bad), PassedOver: k.PassedOver, StoredBytes: k.StoredBytes,
 				Step: stepOf(c.Stored, k),
 			})
 		} else if k.Dir != "" {

@@ -45,7 +45,7 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 	case *storejob.Patrol:
 		c.work.FinishPatrol(job, err)
 	case *storejob.ReadManifest:
-		c.inspector.FinishReread(job)
+		c.inspector.FinishReread(job, err)
 	case *storejob.Expand:
 		c.summarizer.FinishRead(job, err)
 	case *storejob.Mend:

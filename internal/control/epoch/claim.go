@@ -42,7 +42,7 @@ func (w *Watcher) claim(ctx context.Context, now time.Time) (View, error) {
 		// Hundreds of pins take long to read, so only the winner reads them, and it keeps the lease meanwhile.
 		var beats uint64
 		spare := catalog.NewSpare(w.SpareBundles)
-		cat, err = load(ctx, w.Store, claim, ledger.GlanceAtListed, &spare, func(ctx context.Context) error {
+		cat, err = load(ctx, w.Store, claim, func(uint64) bool { return true }, &spare, func(ctx context.Context) error {
 			beats++
 			return ledger.Renew(ctx, w.Store, claim, &pb.Lease{Beat: beats, Addresses: []string{claim.Claimant}})
 		})
@@ -158,11 +158,11 @@ func vacate(ctx context.Context, st store.Store, own, aboveID uint64, amend func
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
 // load returns the catalog with which claim's epoch starts. It calls beat, if set, after every few manifests.
-// If spare is set, the old records that do not fit in it are summarized as they are read.
-func load(ctx context.Context, st store.Store, claim *pb.Ledger, find ledger.Finder, spare *catalog.Spare, beat func(context.Context) error) (cat catalog.Catalog, err error) {
+// It does not wait long for the old manifests that glances picks. If spare is set, the old records that do not fit in it are summarized as they are read.
+func load(ctx context.Context, st store.Store, claim *pb.Ledger, glances func(id uint64) bool, spare *catalog.Spare, beat func(context.Context) error) (cat catalog.Catalog, err error) {
 	manifests := map[uint64]*pb.Record{}
 	var last *pb.Record
-	if err := readManifests(ctx, st, claim, find, beat, func(d *pb.DurableEntry, record *pb.Record) {
+	if err := readManifests(ctx, st, claim, glances, beat, func(d *pb.DurableEntry, record *pb.Record) {
 		if record == nil {
 			return
 		}
@@ -175,6 +175,11 @@ func load(ctx context.Context, st store.Store, claim *pb.Ledger, find ledger.Fin
 		return cat, err
 	}
 	cat = catalog.New(claim, manifests)
+	for i, d := range claim.Durable {
+		if k := cat.Checkpoints[i]; catalog.Unread(k) && !d.Lost && d.Id < claim.Floor && glances(d.Id) {
+			k.Health.Unsearched = true // see catalog.Glanced
+		}
+	}
 	for _, u := range claim.Unfinished {
 		if err := briefly(ctx, func(ctx context.Context) error { return adoptFinished(ctx, st, cat, u) }); err != nil {
 			return cat, err
@@ -231,7 +236,7 @@ func together(st store.Store, reads ...func() error) error {
 }
 
 // readManifests reads those that claim lists, many at a time, and passes them to take, the newest first. It calls beat, if set, between two batches, and during a slow one.
-func readManifests(ctx context.Context, st store.Store, claim *pb.Ledger, find ledger.Finder, beat func(context.Context) error, take func(*pb.DurableEntry, *pb.Record)) error {
+func readManifests(ctx context.Context, st store.Store, claim *pb.Ledger, glances func(id uint64) bool, beat func(context.Context) error, take func(*pb.DurableEntry, *pb.Record)) error {
 	left := slices.Clone(claim.Durable)
 	slices.Reverse(left)
 	for bundles := 0; len(left) > 0; {
@@ -240,6 +245,10 @@ func readManifests(ctx context.Context, st store.Store, claim *pb.Ledger, find l
 		stop := keepBeating(ctx, st, beat)
 		err := store.Each(st, len(batch), func(i int) error {
 			return briefly(ctx, func(ctx context.Context) (err error) {
+				find := ledger.FindListed
+				if glances(batch[i].Id) {
+					find = ledger.GlanceAtListed
+				}
 				records[i], err = find(ctx, st, claim, batch[i])
 				return err
 			})

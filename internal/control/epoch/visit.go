@@ -179,14 +179,7 @@ func (v *Visitor) next(ctx context.Context) (catalog.Catalog, error) {
 	if err != nil {
 		return catalog.Catalog{}, err
 	}
-	return load(ctx, w.Store, claim, v.find, nil, nil)
-}
-
-func (v *Visitor) find(ctx context.Context, st store.Store, log *pb.Ledger, d *pb.DurableEntry) (*pb.Record, error) {
-	if d.Id == v.unpins {
-		return ledger.GlanceAtListed(ctx, st, log, d)
-	}
-	return ledger.FindListed(ctx, st, log, d)
+	return load(ctx, w.Store, claim, func(id uint64) bool { return id == v.unpins }, nil, nil)
 }
 
 // commit claims cat's epoch, and logs entries in it. The roster stays, for the next agents to wait for.

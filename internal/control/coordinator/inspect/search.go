@@ -77,13 +77,16 @@ func (in *Inspector) startSearch(k *pb.Checkpoint) *search {
 	return s
 }
 
-func (in *Inspector) FinishReread(job *storejob.ReadManifest) {
+func (in *Inspector) FinishReread(job *storejob.ReadManifest, err error) {
 	if s := in.searches[job.Entry.Id]; s != nil {
 		s.running--
 	}
 	if k := in.cat.Find(job.Entry.Id); job.Record != nil && k.Lost() && k.Record.Summary.Admits(job.Record) {
 		in.term.Log(catalog.Mended(&pb.Upkeep_Files{Id: job.Entry.Id, Manifest: true}))
 		in.copies.NoteFound(job.Record)
+	} else if err == nil && catalog.Glanced(k) {
+		in.term.Log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Resumed_{Resumed: &pb.Upkeep_Resumed{Id: job.Entry.Id}}}))
+		in.term.Log(catalog.Flawed(&pb.Upkeep_Files{Id: job.Entry.Id, Manifest: true}))
 	}
 }
 
