@@ -61,27 +61,11 @@ func (c Policy) DrainsForDonors(k *pb.Checkpoint) bool {
 // NextDrain returns the checkpoint to drain next, or nil: the newest, taking
 // turns with the oldest that is pinned or owed. The end of a round goes before a checkpoint that needs it.
 func (c Policy) NextDrain(whole Whole) *pb.Checkpoint {
-	owed := c.Owed(whole)
-	newest, pinned := c.inLine(whole, owed)
-	if newest == nil || pinned != nil && (c.Drain.PinTurn || c.inheritsBacklog(owed)) {
+	newest, pinned := c.inLine(whole, c.Owed(whole))
+	if newest == nil || pinned != nil && c.Drain.PinTurn {
 		return pinned
 	}
 	return c.rounds().firstToDrain(newest, whole)
-}
-
-// inheritsBacklog reports whether no drain has begun since a hand-over that brought several checkpoints which are pinned or owed.
-// A backlog makes allocations short, so those would never get a turn if each began with its newest.
-func (c Policy) inheritsBacklog(owed []uint64) bool {
-	if c.Drain.StartedUnixMs != 0 || !c.cat().HasDonors() {
-		return false
-	}
-	waiting := 0
-	for _, k := range c.Checkpoints {
-		if c.cat().Drainable(k) && (c.cat().Pinned(k.Record.Id) || slices.Contains(owed, k.Record.Id)) {
-			waiting++
-		}
-	}
-	return waiting > 1
 }
 
 // inLine returns the two checkpoints that take turns for the store. Either may be nil, and they may be the same.

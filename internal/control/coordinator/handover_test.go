@@ -241,22 +241,3 @@ func TestANewLeaderKeepsTheDonorsThatWereGivenTheJobBack(t *testing.T) {
 		require.Equal(t, givenBack, s.c.cat.HasDonors())
 	}
 }
-
-func TestAHeirBeginsWithABacklogButNotWithOnePin(t *testing.T) {
-	for pins, first := range map[int]int64{1: 3, 2: 1} {
-		s := newStory(t)
-		s.claim("first", "a", "b")
-		run := s.launch("run1")
-		for i := range 3 {
-			s.capture(run, func(a *pb.AttemptReport) { a.Pin = i < pins })()
-			s.pass(5 * time.Second)
-		}
-		run.Connected = 0
-		s.c.Connect(successorSession, &pb.Up{Successor: true, Hello: &pb.Hello{Name: "c", Domain: "c", Allocation: "second"}}, s.now)
-		s.c.Command(1, &pb.Command{Verb: pb.Command_TAKE_OVER, From: "first", To: "second"})
-		s.pass(4 * time.Second)
-		require.Empty(t, handOver(s).Error)
-		arrive(s)
-		require.Equal(t, first, s.c.cat.Find(s.c.cat.Drain.Id).Record.Step)
-	}
-}
