@@ -15,6 +15,8 @@ The machine has 32 cores, one disk and 32,768 process IDs, which threads use too
 
 The second attempt was not traced. On 64 nodes whose disks all froze for 35 s during a save, the checkpoint was durable 2 s after the thaw.
 
+A later look found no leak. With one thread to run on, two agents had 8 and 9 threads after a save, and 9 and 11 for all of the 48 s in which their disks were then frozen. So a stalled disk costs an agent about two threads, and 2,048 nodes with their ranks leave about that many IDs for each. When the IDs of a job of eight hosts were cut below its need, its agents aborted, and `kedge run` ended with 70 after 7 s. The run that did not end was not reproduced. A site has one agent on each machine, so nothing was changed.
+
 ## Figures
 The store is the test store, with 50 ms an operation and a knee of 64. Each try has a new store, so its drain begins at nine slots. Shards are noise, from a half to one and a half times the mean. A restore counts from the command that launches the ranks, since agents read ahead from then.
 Counted from the ranks' first question, a rehearsal got 104%.
@@ -37,6 +39,8 @@ Every restored byte was right. A drain kept about 4 cores busy, and a restore at
   In every drain the tuner went on to 68 or 102 streams, though about 20 filled the store.
 - **The two slow restores** lost about 2 s while the ranks started. They then had at most 18 transfers at once for 30 s, at about 100 MB/s. When the tuner at last gave over 40, they got the whole rate.
   The earlier try had 29 from its first seconds. Two causes are possible, and neither was tested: the leader had half the threads, and samples that are taken while 2,048 ranks start may misjudge a rung for long.
+
+The tuner has [since been changed](large-bundles-in-time.md) for the second of those causes.
 
 A bundle here lasts well under a second, so the tuner judges streams by their own times. Bundles of 64 MiB or more, as at a site, are judged by their flow, which these tries did not reach.
 
