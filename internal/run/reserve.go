@@ -12,6 +12,7 @@ import (
 
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/launch/ensemble"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/supervisor"
@@ -210,7 +211,7 @@ func (r *reserve) rebuild(ctx context.Context, o supervisor.Observation, allocat
 		return delivery{err: r.site.goOnWithSurvivors(ctx, o.Status)}
 	}
 	// Agents that cannot be stopped, and still renew their lease, would keep new ones out of the store.
-	rpc.Sleep(ctx, waits.AskTimeout-time.Since(began))
+	rpc.Sleep(ctx, timing.CalmRenewal+waits.LookEvery-time.Since(began))
 	after := readPulse(ctx, r.site.Store, waits.JoinWait)
 	if before == nil || after == nil || !takesRenewals(ctx, r.site.Store, waits.JoinWait) {
 		r.stillSince = time.Now()

@@ -303,7 +303,11 @@ func (s *site) placeOnHosts(p supervisor.Plan, args, env []string) (_, _ []strin
 	case s.alone:
 	case s.launcher >= mpi.Mpirun:
 		if s.launcher == mpi.Mpirun && s.inSlurm() {
-			env = append(env, mpi.HydraEnv(args, hosts)...)
+			hydra, err := mpi.HydraEnv(args, hosts)
+			if err != nil {
+				return nil, nil, err
+			}
+			env = append(env, hydra...)
 		}
 		args, err = mpi.PlaceMpirun(s.launcher, args, hosts, process.Listed(env), s.scratch)
 		dealing = s.launcher.Deals(len(hosts))

@@ -40,7 +40,7 @@ kedge run --spares 1 --requeue -- srun "$RING" : "$RING"`, "n0 n0 n1 n1 n2 n2 n4
 
 func TestSrunWithNodesInAScript(t *testing.T) {
 	loseANode(t, `#SBATCH --nodes=5 --ntasks-per-node=2 --nodelist=n[0-4]
-kedge run --spares 1 -- sh -ec 'srun -N 1 -n 1 true; kedge launch -- srun --nodes=4 "$RING"'`, "n0 n0 n1 n1 n2 n2 n3 n3", "n0 n0 n2 n2 n3 n3 n4 n4")
+kedge run --spares 1 -- sh -ec 'srun -N 1 -n 1 -w n0 true; kedge launch -- srun --nodes=4 "$RING"'`, "n0 n0 n1 n1 n2 n2 n3 n3", "n0 n0 n2 n2 n3 n3 n4 n4")
 }
 
 func TestMPIRunOfTwoPrograms(t *testing.T) {

@@ -101,15 +101,22 @@ const renumber = `id=0; IFS=,; for node in $KEDGE_NODES; do [ "$node" = "$SLURMD
 // HydraEnv keeps the order of hosts when MPICH has srun start its proxies. Each
 // takes the ranks of the host whose place in the machine file is its SLURM_NODEID,
 // but Slurm numbers nodes in an order of its own.
-func HydraEnv(args, hosts []string) []string {
+func HydraEnv(args, hosts []string) ([]string, error) {
 	named, _ := Mpirun.Programs(args)[0].Cut("-launcher", "-bootstrap")
 	if cmp.Or(named, os.Getenv("HYDRA_LAUNCHER"), os.Getenv("HYDRA_BOOTSTRAP"), "slurm") != "slurm" {
-		return nil
+		return nil, nil
+	}
+	nodes := "KEDGE_NODES=" + strings.Join(Nodes(hosts), ",")
+	if len(nodes) >= longestArgument { // MPICH gives srun the same list
+		return nil, errcode.New(errcode.Invalid, "MPICH's mpirun names all %d nodes in one argument, which is more than Linux allows; start the ranks with srun", len(Nodes(hosts)))
 	}
 	// MPICH puts these words between srun's options and the proxy. It splits them at spaces only.
 	extra := os.Getenv("HYDRA_LAUNCHER_EXTRA_ARGS") + " sh -c " + strings.ReplaceAll(renumber, " ", "\t") + " sh"
-	return []string{"HYDRA_LAUNCHER_EXTRA_ARGS=" + extra, "KEDGE_NODES=" + strings.Join(Nodes(hosts), ",")}
+	return []string{"HYDRA_LAUNCHER_EXTRA_ARGS=" + extra, nodes}, nil
 }
+
+// longestArgument is Linux's MAX_ARG_STRLEN with pages of 4 KiB. It holds for a variable too.
+const longestArgument = 128 << 10
 
 // exportOptions has Open MPI pass env's settings to ranks on other hosts.
 func exportOptions(env []string) (options []string) {

@@ -1,6 +1,7 @@
 package mpi
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -12,7 +13,8 @@ import (
 // The words are split as MPICH splits them, and run as srun would on the spare, which Slurm numbers last.
 func TestMPICHsProxiesAreNumberedByTheMachineFile(t *testing.T) {
 	t.Setenv("HYDRA_LAUNCHER_EXTRA_ARGS", "--external-launcher")
-	env := HydraEnv([]string{"true"}, strings.Fields("n0 n0 n4 n4 n2 n2"))
+	env, err := HydraEnv([]string{"true"}, strings.Fields("n0 n0 n4 n4 n2 n2"))
+	require.NoError(t, err)
 	words := strings.Split(strings.TrimPrefix(env[0], "HYDRA_LAUNCHER_EXTRA_ARGS="), " ")
 	require.Equal(t, "--external-launcher", words[0])
 	proxy := exec.Command(words[1], append(words[2:], "/usr/bin/printenv", "SLURM_NODEID")...)
@@ -21,7 +23,23 @@ func TestMPICHsProxiesAreNumberedByTheMachineFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "1\n", string(out))
 
-	require.Empty(t, HydraEnv(strings.Fields("-launcher ssh true"), []string{"n0"}), "ssh would take the words for its own")
+	env, err = HydraEnv(strings.Fields("-launcher ssh true"), []string{"n0"})
+	require.NoError(t, err)
+	require.Empty(t, env, "ssh would take the words for its own")
+}
+
+func TestMPICHIsRefusedOnlyForMoreNodesThanLinuxPassesOn(t *testing.T) {
+	var hosts []string
+	for i := range 8192 {
+		hosts = append(hosts, fmt.Sprintf("node%011d", i))
+	}
+	_, err := HydraEnv([]string{"true"}, hosts)
+	require.ErrorContains(t, err, "start the ranks with srun")
+
+	longest := exec.Command("true")
+	longest.Env, err = HydraEnv([]string{"true"}, hosts[1:])
+	require.NoError(t, err)
+	require.NoError(t, longest.Run())
 }
 
 func TestOpenMPI5GetsOneMachineFile(t *testing.T) {

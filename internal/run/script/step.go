@@ -76,6 +76,11 @@ func prepareStep(l mpi.Launcher, args []string, hostfile string, helper bool) ([
 	if err != nil || helper {
 		return args, err
 	}
+	if l == mpi.Srun && dealing == mpi.UnevenBlocks {
+		if err := keepFilesWithRanks(scratch, args); err != nil {
+			return nil, err
+		}
+	}
 	if l == mpi.Srun && job != nil {
 		kedge, err := os.Executable()
 		if err != nil {
@@ -100,7 +105,11 @@ func prepareMpirun(l mpi.Launcher, args, launched []string, scratch string, inSl
 		return nil, err
 	}
 	if inSlurm && l == mpi.Mpirun {
-		process.Setenv(mpi.HydraEnv(args, launched[:n]))
+		hydra, err := mpi.HydraEnv(args, launched[:n])
+		if err != nil {
+			return nil, err
+		}
+		process.Setenv(hydra)
 	}
 	return mpi.PlaceMpirun(l, args, launched[:n], nil, dir)
 }

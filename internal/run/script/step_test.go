@@ -34,3 +34,16 @@ func TestAStepThatKedgeCannotPlaceIsRefused(t *testing.T) {
 	}
 	require.False(t, HasNote(dir, StepStarted))
 }
+
+func TestUnevenBlocksOfFilesAndOfTheModelMustHaveTheSameCPUs(t *testing.T) {
+	scratch := t.TempDir()
+	t.Setenv("SRUN_CPUS_PER_TASK", "")
+	t.Setenv("SLURM_CPUS_PER_TASK", "4")
+	step := func(args string) error { return keepFilesWithRanks(scratch, strings.Fields(args)) }
+	require.NoError(t, step("-c 2 ./prepare"), "a script may have no step of `kedge files`")
+	require.NoError(t, step("./model"))
+	require.NoError(t, step("--cpus-per-task=4 /opt/bin/kedge files restore /local/%d"))
+	require.NoError(t, step("-n 40000 -c 1 ./analyse"))
+	require.ErrorContains(t, step("-c 8 ./model"), "the same -c")
+	require.ErrorContains(t, step("-c 1 kedge files save /local/%d"), "the same -c")
+}
