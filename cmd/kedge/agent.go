@@ -78,6 +78,9 @@ from --topology, or from Slurm's topology.`,
 			if c.Tethered && strings.HasPrefix(c.Allocation, "slurm-") {
 				signal.Ignore(agent.Endings...) // so that main does not hear them
 				signal.Notify(signals, agent.Endings...)
+				terminated, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+				defer stop()
+				tethered.Terminated = terminated.Done()
 			} else if os.Getenv("SLURM_STEP_NUM_TASKS") != "" && strings.HasPrefix(c.Allocation, "slurm-") {
 				signal.Ignore(syscall.SIGTERM)
 				signal.Notify(signals, syscall.SIGTERM)

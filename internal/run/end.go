@@ -107,14 +107,21 @@ func (e *ender) hasTerm() bool {
 
 // job is Plain for a member that has not joined its ensemble, whose requeue would cut the others short.
 func (r *runner) job() ending.Job {
+	if r.kind() == ending.Requeue && r.Ensemble.Place != "" && (r.member == nil || r.member.Ticket() == 0) {
+		return ending.Plain
+	}
+	return r.kind()
+}
+
+func (c *Config) kind() ending.Job {
 	switch {
-	case r.AsKeepers:
+	case c.AsKeepers:
 		return ending.Keepers
-	case r.isErrand() || len(r.Command) == 0:
+	case c.isErrand() || len(c.Command) == 0:
 		return ending.Errand
-	case r.Chain:
+	case c.Chain:
 		return ending.Chain
-	case r.Requeue && (r.Ensemble.Place == "" || r.member != nil && r.member.Ticket() != 0):
+	case c.Requeue:
 		return ending.Requeue
 	}
 	return ending.Plain

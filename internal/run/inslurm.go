@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/launch/mpi"
 	"halyard.example/kedge/internal/launch/slurm"
 	"halyard.example/kedge/internal/launch/waits"
+	"halyard.example/kedge/internal/run/windup"
 )
 
 // inSlurm reports whether Slurm starts the ranks. Hosts that a shell reaches need not be the job's, but srun knows no others.
@@ -39,6 +40,7 @@ func meetSlurm(ctx context.Context, r *runner, pause time.Duration) (*Result, er
 		}
 	}()
 	rpc.Sleep(ctx, pause)
+	r.self.Unguard()
 	self, err := slurm.Identify(ctx, patience(&r.Config, r.emit))
 	if r.self = cmp.Or(self, r.self); err != nil && overtaken() {
 		cause := ending.Outage
@@ -52,10 +54,8 @@ func meetSlurm(ctx context.Context, r *runner, pause time.Duration) (*Result, er
 
 func (s *site) openSlurm(ctx context.Context) (err error) {
 	request := slurm.Request{Self: s.self, Requeue: s.Requeue, Retried: s.Leg.IsSet() || s.AsKeepers, Patience: patience(s.Config, s.emit), Launcher: s.launcher, Args: s.Command[1:], Ranks: s.shape.Ranks, Spares: s.Spares,
-		Hosts: s.Hosts, Member: s.Ensemble.Place != "", Ensemble: s.Ensemble.Place, Nodes: s.Ensemble.Nodes, Watched: s.watching(), Kedge: s.Kedge, Emit: s.emit}
-	if !s.SameNodes {
-		request.DrainedStore = s.Store
-	}
+		Hosts: s.Hosts, Member: s.Ensemble.Place != "", Nodes: s.Ensemble.Nodes, Watched: s.watching(), Kedge: s.Kedge, Emit: s.emit}
+	request.GuardFlags = s.guard(ctx, request.Retried).Flags()
 	if s.slurm, s.shape, err = slurm.Open(ctx, request); err != nil {
 		return err
 	}
@@ -108,5 +108,5 @@ func (s *site) slurmStep(hosts, argv []string) ([]tethered, error) {
 	if err != nil {
 		return nil, err
 	}
-	return []tethered{{Cmd: cmd, rope: rope, hosts: hosts, step: s.slurm.Tracker()}}, nil
+	return []tethered{{Cmd: cmd, rope: windup.Dismissible(rope), hosts: hosts, step: s.slurm.Tracker()}}, nil
 }

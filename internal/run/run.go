@@ -135,6 +135,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	r.stall = r.hook.WatchSaves(saving, c.NotifyAfter)
 	go r.countSignals(ctx)
 	defer r.closePlace()
+	defer func() { r.self.Unguard() }()
 	r.starting = c.announceStart(ctx)
 	result, err := unpanicked(func() (Result, error) { return r.runInAllocation(ctx) })
 	if !r.Requeue || result.Outcome != Stopped { // or else it may yet wait long for the controller

@@ -33,6 +33,18 @@ func PostAside(ctx context.Context, st store.Store, state, reason string) error 
 	return write(ctx, st, asideKey, nil, &pb.Notice{State: state, Reason: reason, FollowsUnixMs: n.GetUnixMs()})
 }
 
+// NoteLoss leaves an aside for a `kedge run` that has died, and reports whether another of its guards had left the same.
+func NoteLoss(ctx context.Context, st store.Store, reason string) (noted bool, err error) {
+	if aside, err := load(ctx, st, asideKey); err != nil || aside.GetReason() == reason {
+		return err == nil, err
+	}
+	n, err := Last(ctx, st)
+	if err != nil {
+		return false, err
+	}
+	return false, write(ctx, st, asideKey, nil, &pb.Notice{State: GaveUp, Reason: reason, FollowsUnixMs: n.GetUnixMs()})
+}
+
 // WithdrawAside lets the notice stand again.
 func WithdrawAside(ctx context.Context, st store.Store) error { return st.Delete(ctx, asideKey) }
 

@@ -60,6 +60,8 @@ plant pins-ignored control/catalog/retain.go 's/pinned: *c.cat().Pinned(id)/pinn
 plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= floor//'
 plant gaps-ignored control/catalog/policy.go 's/k.Saved() && !k.Lost() && !k.PassedOver && k.Record.Id/k.Saved() \&\& !k.Lost() \&\& k.Record.Id/' TestARunThatOutlivesItsEpochStillPassesOver
 plant unreachable-counted control/catalog/retain.go 's/return alive(k) && whole(k)/return alive(k)/'
+plant one-rope-abandons control/coordinator/fleet/leaving.go 's/!slices.ContainsFunc(d.fleet.Live(), holds)/holds != nil/' TestOneRopeThatHoldsShowsThatTheLauncherLives
+plant idle-while-undrained control/coordinator/commands/windup.go 's/ || s.Undrained()//' TestAJobIsIdleOnlyOnceItsLastCheckpointIsDurable
 plant record-in-one-domain control/coordinator/confirm/records.go 's/cover.Suffices()/cover.Lacks() <= 1/'
 plant drop-untold control/changes/reports.go 's/if listed < len(r.told) {/if listed+1 < len(r.told) {/'
 plant change-untold control/changes/reports.go 's/if t.holding != h && /if t.holding == nil \&\& /'

@@ -20,8 +20,7 @@ type Request struct {
 	Requeue bool
 	Retried bool // by a workflow tool, so Kedge must never requeue it
 
-	DrainedStore string // to which the guards drain if this node dies; empty if the next allocation has the same nodes
-	Ensemble     string // the place of the members that they drain too
+	GuardFlags []string // for `kedge guard`
 
 	Launcher      mpi.Launcher
 	Args          []string // the launcher's
@@ -46,8 +45,7 @@ type Allocation struct {
 	tracker  *Tracker
 	orphans  *orphans
 	sigwatch *sigwatch // of the last launch, if it has one
-	unguard  func()
-	vacate   func() // for its neighbours
+	vacate   func()    // for its neighbours
 }
 
 // Open divides the job's nodes, and starts to follow its time limit and guard its first node.
@@ -97,7 +95,9 @@ func Open(ctx context.Context, r Request) (a *Allocation, s supervisor.Shape, er
 			r.Emit(supervisor.Event{Kind: "slurm", Text: doubt})
 		}
 	}
-	a.unguard = a.guard(r, a.job.hosts())
+	unguard := a.guard(r, a.job.hosts())
+	r.Self.Unguard()
+	r.Self.unguard = unguard
 	return a, s, nil
 }
 
@@ -113,10 +113,9 @@ func (a *Allocation) divide(r Request) (usable Job, err error) {
 	return usable, err
 }
 
-// Close releases the guards and the sigwatch, has the caller stop its own steps, and cancels what is left.
+// Close releases the sigwatch, has the caller stop its own steps, and cancels what is left.
 func (a *Allocation) Close(stopSteps func()) {
 	if a != nil {
-		a.unguard()
 		a.vacate()
 		a.sigwatch.dismiss()
 		defer a.orphans.close()

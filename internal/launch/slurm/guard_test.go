@@ -39,7 +39,7 @@ read -r restarts hosts <answers; sed -i 1d answers
 			t.Setenv("SLURM_JOB_ID", "7")
 			t.Setenv("SLURM_RESTART_COUNT", "1")
 			t.Setenv("SLURMD_NODENAME", "n3")
-			require.NoError(t, guardFor(t.Context(), "n0", strings.NewReader("\n"), time.Millisecond, vacate))
+			guardFor(t.Context(), "n0", listen(strings.NewReader("\n"), nil), time.Millisecond, requeue)
 
 			left, err := os.ReadFile("answers")
 			require.NoError(t, err)
@@ -53,20 +53,6 @@ read -r restarts hosts <answers; sed -i 1d answers
 func TestTheLastBeatReleasesAGuard(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	require.NoError(t, guardFor(ctx, "n0", strings.NewReader("\n\n"+lastBeat+"\n"), time.Hour, vacate))
+	require.NoError(t, Guard(ctx, "n0", strings.NewReader("\n\n"+lastBeat+"\n"), nil, Duties{}))
 	require.NoError(t, ctx.Err())
-}
-
-func TestAJobThatMayNotBeRequeuedIsCancelled(t *testing.T) {
-	for complaint, want := range map[string]string{"Requested operation is presently disabled for job 7": "7\n", "Unable to contact slurm controller": ""} {
-		dir := t.TempDir()
-		t.Chdir(dir)
-		require.NoError(t, os.WriteFile("scontrol", []byte("#!/bin/sh\necho "+complaint+" >&2; exit 1\n"), 0o700))
-		require.NoError(t, os.WriteFile("scancel", []byte("#!/bin/sh\necho \"$@\" >>calls\n"), 0o700))
-		t.Setenv("PATH", dir)
-		t.Setenv("SLURM_JOB_ID", "7")
-		require.Equal(t, want != "", vacate(t.Context()) == nil)
-		calls, _ := os.ReadFile("calls")
-		require.Equal(t, want, string(calls))
-	}
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -52,7 +51,7 @@ func (a *Allocation) guard(r Request, hosts []string) (release func()) {
 			usable := slices.MaxFunc(groups, func(a, b []string) int { return len(a) - len(b) }) // a step serves one component
 			squad, began := &squad{posts: spread(usable, most), news: make(chan struct{}, 1)}, time.Now()
 			steps.Go(func() {
-				squad.stand(ctx, a, r.Kedge, "guard", "--retried="+strconv.FormatBool(r.Retried), "--", first, r.DrainedStore, r.Ensemble)
+				squad.stand(ctx, a, slices.Concat([]string{r.Kedge, "guard"}, r.GuardFlags, []string{"--", first})...)
 			})
 			for ctx.Err() == nil && !squad.isThin(a.tracker.Removed(), usable, most) {
 				select {

@@ -20,8 +20,17 @@ func jobID() string { return cmp.Or(os.Getenv(jobVariable), os.Getenv("SLURM_JOB
 
 // Self is this job, as Slurm has described it at the start.
 type Self struct {
-	first  standing
-	opened bool // as an allocation
+	first   standing
+	opened  bool // as an allocation
+	unguard func()
+}
+
+// Unguard releases the job's guards. They outlast its agents, since the requeue comes after those have ended.
+func (s *Self) Unguard() {
+	if s != nil && s.unguard != nil {
+		s.unguard()
+		s.unguard = nil
+	}
 }
 
 // Identify asks Slurm which job this is. Slurm sets the variables of an array's task, and the count

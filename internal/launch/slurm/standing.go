@@ -24,6 +24,7 @@ type standing struct {
 	ending        bool // for any reason
 	ended         bool // and not by its time limit
 	failed        bool // by the death of its script
+	killed        bool // which was a signal
 
 	inArray, batch, requeueable bool
 
@@ -51,7 +52,9 @@ var (
 	recordField = regexp.MustCompile(`(?:^|\s)(\w+)=(\S*)`)
 	commandLine = regexp.MustCompile(`(?m)^ +Command=(.*)`)
 	// scriptDied matches the reasons that Slurm gives for that. Its shell may outlive its last command by a moment.
-	scriptDied = regexp.MustCompile(`^(JobLaunchFailure|RaisedSignal|NonZeroExitCode)`)
+	scriptDied = regexp.MustCompile(`^(JobLaunchFailure|RaisedSignal|NonZeroExitCode|OutOfMemory)`)
+	// scriptKilled matches an ExitCode with a signal, or with the status that a shell gives for one.
+	scriptKilled = regexp.MustCompile(`:[1-9]|^1(29|[3-9]\d):`)
 )
 
 // fieldsOf reads one of scontrol's records. The job's name ends the first line, and the user's other text follows all that is needed.
@@ -105,6 +108,7 @@ func standingOf(job map[string]string) standing {
 		listed: true, restarts: restarts, requeued: restarts > envInt("SLURM_RESTART_COUNT"),
 		running: job["JobState"] == "RUNNING", ending: ending, ended: ending && job["Reason"] != "TimeLimit",
 		failed:  ending && scriptDied.MatchString(job["Reason"]),
+		killed:  scriptKilled.MatchString(job["ExitCode"]),
 		inArray: job["ArrayTaskId"] != "", batch: job["BatchFlag"] != "0", requeueable: job["Requeue"] != "0",
 		preemptedAt: unixOf(job["PreemptTime"]),
 	}

@@ -1,4 +1,3 @@
-// Package guard is the process that `kedge run` leaves on other nodes of its Slurm job, to act if it is lost.
 package guard
 
 import (
@@ -19,8 +18,12 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// Drain is what a guard does before it requeues its Slurm job. That ends every member of an ensemble, so it drains them all.
-func Drain(ctx context.Context, own, place string) {
+// drain is for an allocation that is about to end. So does every member of an ensemble, and it drains them all.
+func (g Guard) drain(ctx context.Context) {
+	own, place := g.Store, g.Ensemble
+	if g.SameNodes || g.isInLobby(ctx) {
+		return
+	}
 	var drains sync.WaitGroup
 	defer drains.Wait()
 	drain := func(location string) {
@@ -43,6 +46,12 @@ func Drain(ctx context.Context, own, place string) {
 			drain(m.Store)
 		}
 	}
+}
+
+// isInLobby reports whether this allocation only waits for the job. Its last drain would then end another's pins.
+func (g Guard) isInLobby(ctx context.Context) bool {
+	waiting := reach.StatusWithin(ctx, g.Store, waits.AskTimeout).GetSuccessors()
+	return slices.ContainsFunc(waiting, func(s *pb.Successor) bool { return s.Allocation == slurm.AllocationName() })
 }
 
 // giveUpRemoved keeps the drain from waiting for nodes that Slurm has taken out of the job. It only saves time.

@@ -18,8 +18,8 @@ import (
 // empty lines as beats, and a word when it is to end. A beat also ends the connection to a host that has restarted.
 const dismissal = "end"
 
-// beatingRope is the end that `kedge run` has.
-type beatingRope struct{ io.WriteCloser }
+// heldRope is the end that `kedge run` has.
+type heldRope struct{ io.WriteCloser }
 
 // BeatOn keeps an agent's rope beating. To close the result dismisses the agent.
 func BeatOn(rope io.WriteCloser) io.WriteCloser {
@@ -31,11 +31,14 @@ func BeatOn(rope io.WriteCloser) io.WriteCloser {
 			time.Sleep(tick.Until(waits.CalmEvery))
 		}
 	}()
-	return beatingRope{rope}
+	return Dismissible(rope)
 }
 
+// Dismissible is for a rope with no beats, whose end is otherwise that of `kedge run`.
+func Dismissible(rope io.WriteCloser) io.WriteCloser { return heldRope{rope} }
+
 // Close does not wait, since the shell may be frozen.
-func (r beatingRope) Close() error {
+func (r heldRope) Close() error {
 	go func() {
 		fmt.Fprintln(r.WriteCloser, dismissal)
 		r.WriteCloser.Close()
@@ -60,6 +63,7 @@ func (a Agent) HoldRope(ctx context.Context, rope io.Reader, asker *briefing.Ask
 			}
 		}
 		if beat.Load() == nil {
+			a.outlastScript(held)
 			release()
 		} else {
 			close(ended)
@@ -84,5 +88,21 @@ func (a Agent) HoldRope(ctx context.Context, rope io.Reader, asker *briefing.Ask
 		case <-ended:
 		case <-tick.After(waits.CalmEvery):
 		}
+	}
+}
+
+// termWait is how long Slurm may take from the death of a job's script to its signal for the other steps.
+const termWait = 2 * time.Second
+
+// outlastScript keeps an agent for the guards' drain, if Slurm is ending the job whose `kedge run` has been killed. Slurm bounds that wait.
+func (a Agent) outlastScript(ctx context.Context) {
+	if a.Terminated == nil {
+		return
+	}
+	select {
+	case <-a.Terminated:
+		a.AwaitIdle(ctx)
+	case <-ctx.Done():
+	case <-time.After(termWait):
 	}
 }

@@ -23,6 +23,7 @@ type Agent struct {
 	Notify      string // the command that is to hear that `kedge run` is lost
 	Diskless    bool
 	Departure   *cluster.Departure
+	Terminated  <-chan struct{} // closed at a SIGTERM from Slurm; nil outside it
 }
 
 // AwaitIdle is for an agent that is to end, and has no `kedge run` to say when. It returns once the job has no ranks and nothing to drain.

@@ -16,7 +16,7 @@ cat >job.sh <<M
 echo "job \$SLURM_JOB_ID starts"
 SLURM_CONF=$T/nodes.conf exec kedge run --chain --successors 1 --node-wait 5s -- srun ./stepper 2 4
 M
-PATH=$PWD/bin:$PATH submit --nodes=2 --exclusive job.sh
+PATH=$PWD/bin:$PATH submit --nodes=2 --exclusive --no-requeue job.sh # or its guards would requeue it
 await job_said 'saved step 2'
 await job_said 'submitted Slurm job 2'
 scontrol hold 2
