@@ -1,0 +1,28 @@
+# Random campaigns under a real Slurm
+
+Testers found about forty bugs in how a run ends, and most needed two ordinary events at an awkward moment. Each got a script, but a script tries one pair. So [campaign.py](../internal/lab/endings/campaign.py) draws the pairs.
+
+A seed chooses:
+
+- **The site.** The job is an ordinary user's, with no accounting. The site may have `PrivateData`, a hidden partition and a reservation, and may forget a job after 5 s.
+- **The job.** It is plain, or has `--requeue`, `--chain`, two successors, hand-overs without a pause, or keepers.
+- **The rounds.** Each has one or two events, up to 3 s apart: a warning, a stray SIGTERM, the time limit, a halt, a cancel, the model's end, a killed launcher, a first node that dies or is set down, or a store that hangs for up to 30 s.
+
+After each round, the job must save again or leave the queue. If it leaves, it must have finished and said so, have been stopped by a person, or have sent `gave-up` or `cannot-start`. A job that was to go on may send those only for a reason that the manual gives. No launch may begin after a halt or a cancel that was confirmed, no end may be announced for a job that goes on, and every restore is compared byte for byte. A job that has left is submitted again, so an old halt meets a new run.
+
+| Option | Verdict |
+|---|---|
+| A scenario of `kedge chaos` | Not built. That has no scheduler, and the bugs were in what Slurm says and when. |
+| An imitation of Slurm on a simulated clock | Not built. It would replay exactly, but it would share Kedge's own beliefs about Slurm. |
+| **Real Slurm 22.05, with a driver that watches from outside** | Chosen. A seed fixes the events and not their timing, so a failure may need a few tries to repeat. |
+
+The CI runs `random-endings-requeue.sh`, `random-endings-chain.sh` and `random-endings-keepers.sh`, of two rounds each. [Two planted bugs](../internal/lab/endings/plant.sh) must be caught.
+
+## What they found
+
+- The guards were released before the requeue, and a first node that was set down in between ended a chain unseen. They now stay until `kedge run` exits.
+- With a `--node-wait` shorter than `--restore-wait`, a chain that had lost its nodes gave each allocation up just before its leader would have gone on. The campaigns shorten both now, as the defaults have them in proportion.
+
+## What was wrong with the driver
+
+It started requeued jobs early, to save time. Within `cred_expire` the nodes refuse the job's credential, and Slurm then holds it. Only longer pauses are cut short now.
