@@ -25,4 +25,4 @@ The CI runs `random-endings-requeue.sh`, `random-endings-chain.sh` and `random-e
 
 ## What was wrong with the driver
 
-It started requeued jobs early, to save time. Within `cred_expire` the nodes refuse the job's credential, and Slurm then holds it. Only longer pauses are cut short now.
+Twice a job stood still with "launch failed requeued held". The first guess was that the driver started requeued jobs too early for `cred_expire`, and it now cuts only longer pauses short. The cause was another. The driver resumed a node that had been set down, whose slurmd still listed the job's script as running, and refused the requeued job as a duplicate. It now restarts such a node, as an administrator would. Kedge has no process in a job that Slurm holds, so only the alert `KedgeJobNotBack` tells of one.

@@ -271,9 +271,13 @@ class Round:
             raise Wrong("the campaign needs a person")
 
     def mend_nodes(self) -> None:
-        for node in self.dead:
+        """Restarts those that are down. A slurmd that was only set down would take the requeued job for a duplicate."""
+        down = run("sinfo", "--all", "--noheader", "--Node", "--states=down", "--format=%N").stdout.split()
+        for node in {*down, *self.dead}:
+            if node not in self.dead:
+                run("bash", "-c", f"node_off {node[1:]}")
+            run("ip", "link", "delete", node)
             subprocess.run(["bash", "-c", f"node_on {node[1:]}"], check=True)
-        for node in run("sinfo", "--all", "--noheader", "--Node", "--states=down", "--format=%N").stdout.split():
             run("scontrol", "update", f"NodeName={node}", "State=RESUME")
 
 
@@ -306,6 +310,8 @@ class Campaign:
 
     def hurry(self, jobs: list[Job]) -> None:
         """Lets the pauses of requeued jobs pass, while no other runs."""
+        if any("held" in j.reason for j in jobs):
+            raise Wrong("Slurm has held the job")
         busy = any(j.state != "PENDING" and j.name == "job.sh" for j in jobs)
         self.waiting = {j.id: self.waiting.get(j.id, time.time()) for j in jobs if j.reason == "BeginTime" and not busy}
         for job, since in self.waiting.items():
@@ -357,7 +363,8 @@ def main() -> int:
         for faults in [*rounds, [Round.finish]]:
             campaign.play(faults)
     except Wrong as wrong:
-        for log in sorted(Path().glob("log.*"), key=lambda path: path.stat().st_mtime)[-4:]:
+        logs = sorted(Path().glob("log.*"), key=lambda path: path.stat().st_mtime)[-4:]
+        for log in [*logs, Path("../slurmctld.log")]:
             print(f"== {log}", *(line[:300] for line in log.read_text().splitlines()[-25:]), sep="\n")
         print(*queue(), *events(), sep="\n")
         print(f"WRONG: {wrong}")

@@ -3,5 +3,6 @@
 # A chain in a hidden partition and a reservation is warned as its first node is set down, and is halted as it is killed.
 # Right (docs/reference/notify.md and slurm.md): after each round it goes on, was stopped by a person, has finished, or has told the user.
 # Needs: slurm-wlm munge iproute2 util-linux procps gcc libfuse3-dev fuse3 pkg-config.
+# Takes about 110 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm endings
 campaign 52 2
