@@ -107,13 +107,13 @@ func (e *ender) hasTerm() bool {
 
 // job is Plain for a member that has not joined its ensemble, whose requeue would cut the others short.
 func (r *runner) job() ending.Job {
-	if r.kind() == ending.Requeue && r.Ensemble.Place != "" && (r.member == nil || r.member.Ticket() == 0) {
+	if kindOf(&r.Config) == ending.Requeue && r.Ensemble.Place != "" && (r.member == nil || r.member.Ticket() == 0) {
 		return ending.Plain
 	}
-	return r.kind()
+	return kindOf(&r.Config)
 }
 
-func (c *Config) kind() ending.Job {
+func kindOf(c *Config) ending.Job {
 	switch {
 	case c.AsKeepers:
 		return ending.Keepers

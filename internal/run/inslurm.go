@@ -55,7 +55,7 @@ func meetSlurm(ctx context.Context, r *runner, pause time.Duration) (*Result, er
 func (s *site) openSlurm(ctx context.Context) (err error) {
 	request := slurm.Request{Self: s.self, Requeue: s.Requeue, Retried: s.Leg.IsSet() || s.AsKeepers, Patience: patience(s.Config, s.emit), Launcher: s.launcher, Args: s.Command[1:], Ranks: s.shape.Ranks, Spares: s.Spares,
 		Hosts: s.Hosts, Member: s.Ensemble.Place != "", Nodes: s.Ensemble.Nodes, Watched: s.watching(), Kedge: s.Kedge, Emit: s.emit}
-	request.GuardFlags = s.guard(ctx, request.Retried).Flags()
+	request.GuardFlags = guardOf(ctx, s, request.Retried).Flags()
 	if s.slurm, s.shape, err = slurm.Open(ctx, request); err != nil {
 		return err
 	}
