@@ -20,6 +20,19 @@
 
 One slow save counts at once, where the leader's own waits take the quicker of two. A wrong guess here stops the job a few saves early, and the other mistake loses its last checkpoint.
 
+## A drain beside the job's own work
+
+The first [campaigns](campaigns-of-weeks.md) stopped up to 4.6 of their 12 hours before the deadline. A drain beside a read-back or a verify takes twice as long, and one whose streams a failure has ended takes longer still. The last drain has the store to itself, but the stop allowed that time for it and for each pin.
+
+| Rule | Verdict |
+|---|---|
+| Scale the time by the drain's share of the job's traffic | Not enough. If reads cost writes nothing, as under `--drain-rate`, that halves a true time, and the deadline is missed. |
+| Believe only undisturbed drains | Not enough. A verify of everything lasts for hours, in which the store may slow down. |
+| The longer of those two, and never more than was measured | Chosen. A tenth of a drain with no reads beside it will do for the second. |
+| Count only the bytes that are read back | Tried first. Restores and caches read the store too, so the nodes' own counts are used. |
+
+Bytes that were written in vain are taken out too, unless the store has failed. An allocation that never sees the store to itself still allows for the shared time.
+
 ## A state that has grown
 
 The time of a drain is scaled by the size of the newest checkpoint over that of the measured one. A first checkpoint of a few bytes drains in the time of its syncs, and scaling that would stop the job at once. So the scaled time is capped at a tenth of the allocation, which is what a job gets that has measured nothing. The larger drain replaces the guess once a tenth of it is done. A state that has shrunk gets no discount.

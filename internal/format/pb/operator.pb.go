@@ -146,18 +146,19 @@ type Command struct {
 	Wait  bool                   `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	Last  bool                   `protobuf:"varint,800,opt,name=last,proto3" json:"last,omitempty"` // DRAIN with wait: the agents end after it, so from its answer on nothing is pinned that the store lacks.
 	// VERIFY with last: only the checkpoints that are to be read back before diskless nodes drop them.
-	AssumeDead    []string  `protobuf:"bytes,4,rep,name=assume_dead,json=assumeDead,proto3" json:"assume_dead,omitempty"` // nodes or domains, for PLAN_RESTORE
-	Brief         bool      `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                            // STATUS without events
-	Step          *int64    `protobuf:"varint,8,opt,name=step,proto3,oneof" json:"step,omitempty"`                        // ROLLBACK with no id: to the newest checkpoint of this step
-	Note          string    `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`                               // PIN: why it is kept. UNPIN: only if nothing has pinned it but a Hold with this reason.
-	PinNewer      bool      `protobuf:"varint,10,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"`     // ROLLBACK: pin what it leaves
-	Rule          string    `protobuf:"bytes,20,opt,name=rule,proto3" json:"rule,omitempty"`                              // KEEP
-	Yes           bool      `protobuf:"varint,21,opt,name=yes,proto3" json:"yes,omitempty"`                               // KEEP: even if that deletes checkpoints
-	Nonce         uint64    `protobuf:"fixed64,60,opt,name=nonce,proto3" json:"nonce,omitempty"`                          // ROLLBACK and RESET: random, and the same in every try, of which only one takes effect
-	RunId         string    `protobuf:"bytes,61,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`               // ROLLBACK: the run that asks, which must not have been replaced
-	Supervising   bool      `protobuf:"varint,70,opt,name=supervising,proto3" json:"supervising,omitempty"`               // STATUS: from a `kedge run`, which heeds halt_unix_ms
-	Launcher      *Launcher `protobuf:"bytes,150,opt,name=launcher,proto3" json:"launcher,omitempty"`                     // with supervising
-	Missed        bool      `protobuf:"varint,40,opt,name=missed,proto3" json:"missed,omitempty"`                         // UNPIN with no id: give up the pins that were skipped
+	AssumeDead    []string  `protobuf:"bytes,4,rep,name=assume_dead,json=assumeDead,proto3" json:"assume_dead,omitempty"`             // nodes or domains, for PLAN_RESTORE
+	AfterRollback bool      `protobuf:"varint,870,opt,name=after_rollback,json=afterRollback,proto3" json:"after_rollback,omitempty"` // LIST: it waits while a rollback's source is on its way to the store
+	Brief         bool      `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                                        // STATUS without events
+	Step          *int64    `protobuf:"varint,8,opt,name=step,proto3,oneof" json:"step,omitempty"`                                    // ROLLBACK with no id: to the newest checkpoint of this step
+	Note          string    `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`                                           // PIN: why it is kept. UNPIN: only if nothing has pinned it but a Hold with this reason.
+	PinNewer      bool      `protobuf:"varint,10,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"`                 // ROLLBACK: pin what it leaves
+	Rule          string    `protobuf:"bytes,20,opt,name=rule,proto3" json:"rule,omitempty"`                                          // KEEP
+	Yes           bool      `protobuf:"varint,21,opt,name=yes,proto3" json:"yes,omitempty"`                                           // KEEP: even if that deletes checkpoints
+	Nonce         uint64    `protobuf:"fixed64,60,opt,name=nonce,proto3" json:"nonce,omitempty"`                                      // ROLLBACK and RESET: random, and the same in every try, of which only one takes effect
+	RunId         string    `protobuf:"bytes,61,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`                           // ROLLBACK: the run that asks, which must not have been replaced
+	Supervising   bool      `protobuf:"varint,70,opt,name=supervising,proto3" json:"supervising,omitempty"`                           // STATUS: from a `kedge run`, which heeds halt_unix_ms
+	Launcher      *Launcher `protobuf:"bytes,150,opt,name=launcher,proto3" json:"launcher,omitempty"`                                 // with supervising
+	Missed        bool      `protobuf:"varint,40,opt,name=missed,proto3" json:"missed,omitempty"`                                     // UNPIN with no id: give up the pins that were skipped
 	From          string    `protobuf:"bytes,140,opt,name=from,proto3" json:"from,omitempty"`
 	To            string    `protobuf:"bytes,141,opt,name=to,proto3" json:"to,omitempty"`
 	Stages        []*Stage  `protobuf:"bytes,142,rep,name=stages,proto3" json:"stages,omitempty"`                     // STAGE: the nodes that should read ahead
@@ -233,6 +234,13 @@ func (x *Command) GetAssumeDead() []string {
 		return x.AssumeDead
 	}
 	return nil
+}
+
+func (x *Command) GetAfterRollback() bool {
+	if x != nil {
+		return x.AfterRollback
+	}
+	return false
 }
 
 func (x *Command) GetBrief() bool {
@@ -919,14 +927,15 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\vblame.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xe4\a\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\x8c\b\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x13\n" +
 	"\x04last\x18\xa0\x06 \x01(\bR\x04last\x12\x1f\n" +
 	"\vassume_dead\x18\x04 \x03(\tR\n" +
-	"assumeDead\x12\x14\n" +
+	"assumeDead\x12&\n" +
+	"\x0eafter_rollback\x18\xe6\x06 \x01(\bR\rafterRollback\x12\x14\n" +
 	"\x05brief\x18\a \x01(\bR\x05brief\x12\x17\n" +
 	"\x04step\x18\b \x01(\x03H\x00R\x04step\x88\x01\x01\x12\x12\n" +
 	"\x04note\x18\t \x01(\tR\x04note\x12\x1b\n" +

@@ -96,6 +96,7 @@ type Status struct {
 	EventsAfter      uint64                 `protobuf:"varint,16,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`               // the serial of the newest event that is no longer kept
 	VerifyBytesDone  int64                  `protobuf:"varint,17,opt,name=verify_bytes_done,json=verifyBytesDone,proto3" json:"verify_bytes_done,omitempty"` // over all copies that open VERIFY commands read
 	VerifyBytes      int64                  `protobuf:"varint,18,opt,name=verify_bytes,json=verifyBytes,proto3" json:"verify_bytes,omitempty"`
+	PinsFound        uint32                 `protobuf:"varint,870,opt,name=pins_found,json=pinsFound,proto3" json:"pins_found,omitempty"`                        // in the store, by the DRAIN that is waited for and has got furthest
 	StoreUpkeepBytes int64                  `protobuf:"varint,800,opt,name=store_upkeep_bytes,json=storeUpkeepBytes,proto3" json:"store_upkeep_bytes,omitempty"` // that nodes have read back from the store or written there again, under this leader; a retry adds none
 	Notice           *Notice                `protobuf:"bytes,19,opt,name=notice,proto3" json:"notice,omitempty"`                                                 // added from the store by the command that asked
 	Refusal          string                 `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"`                                               // why a run that has ranks on the nodes may not begin
@@ -314,6 +315,13 @@ func (x *Status) GetVerifyBytesDone() int64 {
 func (x *Status) GetVerifyBytes() int64 {
 	if x != nil {
 		return x.VerifyBytes
+	}
+	return 0
+}
+
+func (x *Status) GetPinsFound() uint32 {
+	if x != nil {
+		return x.PinsFound
 	}
 	return 0
 }
@@ -1906,6 +1914,7 @@ type DrainStatus struct {
 	LastTookMs    int64                  `protobuf:"varint,7,opt,name=last_took_ms,json=lastTookMs,proto3" json:"last_took_ms,omitempty"`    // the last whole drain
 	StillMs       int64                  `protobuf:"varint,8,opt,name=still_ms,json=stillMs,proto3" json:"still_ms,omitempty"`               // since the drain in hand last moved a byte
 	LastStallMs   int64                  `protobuf:"varint,9,opt,name=last_stall_ms,json=lastStallMs,proto3" json:"last_stall_ms,omitempty"` // the part of last_took_ms that was a stall
+	AgeMs         int64                  `protobuf:"varint,870,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`                   // of the drain in hand
 	RestsMs       int64                  `protobuf:"varint,400,opt,name=rests_ms,json=restsMs,proto3" json:"rests_ms,omitempty"`             // the longest that a saved checkpoint is yet left to wait, since a drain would slow the job
 	Setback       string                 `protobuf:"bytes,410,opt,name=setback,proto3" json:"setback,omitempty"`                             // that of one of its tasks
 	unknownFields protoimpl.UnknownFields
@@ -2001,6 +2010,13 @@ func (x *DrainStatus) GetStillMs() int64 {
 func (x *DrainStatus) GetLastStallMs() int64 {
 	if x != nil {
 		return x.LastStallMs
+	}
+	return 0
+}
+
+func (x *DrainStatus) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
 	}
 	return 0
 }
@@ -2283,7 +2299,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xad\x12\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xcd\x12\n" +
 	"\x06Status\x12\x1f\n" +
 	"\n" +
 	"regrouping\x18\xec\x04 \x01(\bR\n" +
@@ -2310,7 +2326,9 @@ const file_status_proto_rawDesc = "" +
 	"\x06choice\x18\xd2\x01 \x01(\x04R\x06choice\x12!\n" +
 	"\fevents_after\x18\x10 \x01(\x04R\veventsAfter\x12*\n" +
 	"\x11verify_bytes_done\x18\x11 \x01(\x03R\x0fverifyBytesDone\x12!\n" +
-	"\fverify_bytes\x18\x12 \x01(\x03R\vverifyBytes\x12-\n" +
+	"\fverify_bytes\x18\x12 \x01(\x03R\vverifyBytes\x12\x1e\n" +
+	"\n" +
+	"pins_found\x18\xe6\x06 \x01(\rR\tpinsFound\x12-\n" +
 	"\x12store_upkeep_bytes\x18\xa0\x06 \x01(\x03R\x10storeUpkeepBytes\x12%\n" +
 	"\x06notice\x18\x13 \x01(\v2\r.kedge.NoticeR\x06notice\x12\x18\n" +
 	"\arefusal\x18\x14 \x01(\tR\arefusal\x121\n" +
@@ -2509,7 +2527,7 @@ const file_status_proto_rawDesc = "" +
 	"\again_ms\x18\x03 \x01(\x03R\x06gainMs\x12 \n" +
 	"\fasked_ago_ms\x18\x04 \x01(\x03R\n" +
 	"askedAgoMs\x12\x1c\n" +
-	"\tabandoned\x18\x05 \x01(\bR\tabandoned\"\xbf\x02\n" +
+	"\tabandoned\x18\x05 \x01(\bR\tabandoned\"\xd7\x02\n" +
 	"\vDrainStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2522,7 +2540,8 @@ const file_status_proto_rawDesc = "" +
 	"\flast_took_ms\x18\a \x01(\x03R\n" +
 	"lastTookMs\x12\x19\n" +
 	"\bstill_ms\x18\b \x01(\x03R\astillMs\x12\"\n" +
-	"\rlast_stall_ms\x18\t \x01(\x03R\vlastStallMs\x12\x1a\n" +
+	"\rlast_stall_ms\x18\t \x01(\x03R\vlastStallMs\x12\x16\n" +
+	"\x06age_ms\x18\xe6\x06 \x01(\x03R\x05ageMs\x12\x1a\n" +
 	"\brests_ms\x18\x90\x03 \x01(\x03R\arestsMs\x12\x19\n" +
 	"\asetback\x18\x9a\x03 \x01(\tR\asetback\"\xc6\x02\n" +
 	"\x06Totals\x12\"\n" +

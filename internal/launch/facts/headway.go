@@ -8,10 +8,12 @@ import (
 	"halyard.example/kedge/internal/launch/waits"
 )
 
-// Headway tells when the cluster last moved bytes for the job. Every wait for the cluster counts from then.
+// Headway tells when the cluster last got further with work for the job. Every wait for the cluster counts from then.
 type Headway struct {
 	counts [5]int64
 	moved  time.Time
+
+	pinsFound uint32 // at most. Each new command looks for them all again.
 
 	drain    uint64 // the one under way
 	furthest int64  // that it has got
@@ -22,6 +24,9 @@ type Headway struct {
 func (h *Headway) Update(now time.Time, status *pb.Status) {
 	if status == nil {
 		return
+	}
+	if status.PinsFound > h.pinsFound {
+		h.pinsFound, h.moved = status.PinsFound, now
 	}
 	d := status.Drain
 	if d.GetId() != 0 && d.Id != h.drain {

@@ -21,18 +21,20 @@ type workLeft struct {
 	growth     float64       // of the newest checkpoint over the one that was measured
 	pace       drainPace     // of the one under way
 	projected  bool          // its time is known
-	storeError string        // in the last status
-	pins       int           // that have yet to drain
-	owed       int           // other checkpoints that the last drain waits for
-	onDisks    bool          // a save does not wait for the store
+	traffic    traffic
+	storeError string // in the last status
+	pins       int    // that have yet to drain
+	owed       int    // other checkpoints that the last drain waits for
+	onDisks    bool   // a save does not wait for the store
 }
 
 func (s *stopper) takeStock(status *pb.Status, run *pb.RunStatus) {
 	s.noteStoreError(status.GetStoreError())
-	s.measure(status.GetDrain())
 	if status == nil {
 		return
 	}
+	s.traffic.follow(status)
+	s.measure(status.Drain)
 	s.saveTakes, s.openSaves = cmp.Or(time.Duration(run.GetSaveMs())*time.Millisecond, s.saveTakes), int(run.GetOpenAttempts())
 	s.pins, s.owed = len(facts.UndrainedPins(status)), facts.CountOwed(status)
 	if s.sameNodes && facts.Tells(status) {
@@ -61,20 +63,19 @@ func (s *stopper) noteStoreError(text string) {
 	s.storeError = text
 }
 
-// measure takes the longer of the last whole drain and the one under way.
+// measure takes the longer of the last whole drain and the one under way, as each would have been with the store to itself.
 func (s *stopper) measure(d *pb.DrainStatus) {
-	takes := time.Duration(d.GetLastTookMs()) * time.Millisecond
+	last, lastStall := s.traffic.lastAlone(d), time.Duration(d.GetLastStallMs())*time.Millisecond
 	projected, unstalled := s.pace.project(d)
-	if s.projected = projected > 0; max(takes, projected) > 0 {
-		s.drainTakes = max(takes, projected)
-		s.unstalled = max(takes-time.Duration(d.LastStallMs)*time.Millisecond, unstalled, time.Millisecond)
+	projected, unstalled = s.traffic.alone(max(s.traffic.once(projected), unstalled)), s.traffic.alone(unstalled)
+	if s.projected = projected > 0; max(last, projected) > 0 {
+		s.drainTakes = max(last, projected)
+		s.unstalled = max(last-lastStall, unstalled, time.Millisecond)
 	}
 	// A store that takes the bytes at once and then syncs them shows no rate, but the drain takes at least as long as it has so far.
-	if d.GetBytesPerS() > 0 && d.BytesDone > d.Bytes/10 {
-		age := time.Duration(float64(d.BytesDone) / float64(d.BytesPerS) * float64(time.Second))
-		if age > cmp.Or(s.drainTakes, s.deadline.Sub(s.started)/10) {
-			s.drainTakes = age
-		}
+	age := s.traffic.alone(s.traffic.once(time.Duration(d.GetAgeMs()) * time.Millisecond))
+	if d.GetBytesDone() > d.GetBytes()/10 && age > cmp.Or(s.drainTakes, s.deadline.Sub(s.started)/10) {
+		s.drainTakes = age
 	}
 }
 

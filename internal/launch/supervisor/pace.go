@@ -25,10 +25,10 @@ type drainPace struct {
 // project returns how long the whole drain will take, and would without its stall, or 0 if too little is known.
 // The rate leaves out the longest wait for an advance, so a stall counts once, and not for every byte that is left.
 func (p *drainPace) project(d *pb.DrainStatus) (takes, unstalled time.Duration) {
-	if d.GetBytesPerS() == 0 {
+	if d.GetBytesDone() == 0 {
 		return 0, 0
 	}
-	age := time.Duration(float64(d.BytesDone) / float64(d.BytesPerS) * float64(time.Second))
+	age := time.Duration(d.AgeMs) * time.Millisecond
 	now := advance{d.BytesDone, age - time.Duration(d.StillMs)*time.Millisecond}
 	if d.Id != p.id || age < p.all.took/2 { // the second is the same checkpoint's drain, begun again
 		*p = drainPace{id: d.Id}

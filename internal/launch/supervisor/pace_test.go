@@ -19,7 +19,7 @@ func follow(s *stopper, id uint64, from, stall time.Duration) (figures []time.Du
 		if age <= from+stall {
 			d.StillMs = stood.Milliseconds()
 		}
-		d.BytesPerS = int64(float64(d.BytesDone) / age.Seconds())
+		d.AgeMs = age.Milliseconds()
 		s.measure(d)
 		figures = append(figures, s.drainTakes.Round(time.Second))
 	}
@@ -52,7 +52,7 @@ func TestAStoreThatComesBackSlowIsMeasuredAnew(t *testing.T) {
 	const percent = 1 << 30
 	var s stopper
 	see := func(seconds, done int64) {
-		s.measure(&pb.DrainStatus{Id: 1, Bytes: 100 * percent, BytesDone: done * percent, BytesPerS: done * percent / seconds})
+		s.measure(&pb.DrainStatus{Id: 1, Bytes: 100 * percent, BytesDone: done * percent, AgeMs: seconds * 1000})
 	}
 	see(5, 35)
 	see(10, 70)
@@ -67,7 +67,7 @@ func TestADrainThatShowsNoRateTakesAtLeastItsAge(t *testing.T) {
 	const bytes = 1 << 30
 	s := stopper{started: start, deadline: start.Add(100 * time.Second)}
 	see := func(seconds int64) time.Duration {
-		s.measure(&pb.DrainStatus{Id: 1, Bytes: bytes, BytesDone: bytes, BytesPerS: bytes / seconds, StillMs: (seconds - 1) * 1000})
+		s.measure(&pb.DrainStatus{Id: 1, Bytes: bytes, BytesDone: bytes, AgeMs: seconds * 1000, StillMs: (seconds - 1) * 1000})
 		return s.drainTakes.Round(time.Second)
 	}
 	require.Zero(t, see(2), "a tenth of the time is allowed anyway")
@@ -80,7 +80,7 @@ func TestASetbackBetweenTwoStatusesIsMeasuredAnew(t *testing.T) {
 	var s stopper
 	see := func(seconds, percent int64, storeError string) {
 		done := percent << 20
-		drain := &pb.DrainStatus{Id: 1, Bytes: 100 << 20, BytesDone: done, BytesPerS: done / seconds}
+		drain := &pb.DrainStatus{Id: 1, Bytes: 100 << 20, BytesDone: done, AgeMs: seconds * 1000}
 		s.update(Observation{Status: &pb.Status{Drain: drain, StoreError: storeError}}, nil, 0)
 	}
 	see(3, 18, "")

@@ -53,7 +53,7 @@ func TestAStoreThatReturnsSlowStopsTheJobInTime(t *testing.T) {
 				require.Less(t, int(done), chunks/5+1, "the outage came after %d chunks", before)
 			}
 			bytes := int64(done) << 21
-			status.Drain = &pb.DrainStatus{Id: 1, Bytes: chunks << 21, BytesDone: bytes, BytesPerS: int64(float64(bytes) / age.Seconds()), StillMs: still.Milliseconds()}
+			status.Drain = &pb.DrainStatus{Id: 1, Bytes: chunks << 21, BytesDone: bytes, AgeMs: age.Milliseconds(), StillMs: still.Milliseconds()}
 			s.update(Observation{Now: start.Add(age), Status: status}, nil, 0)
 		}
 		require.Greater(t, s.since.Sub(start), outage)
@@ -65,7 +65,7 @@ func TestAStoreThatReturnsSlowStopsTheJobInTime(t *testing.T) {
 func TestTheEndOfAStallIsNotCountedForEveryWaitingDrain(t *testing.T) {
 	var p drainPace
 	see := func(age, mb, still int64) time.Duration {
-		_, unstalled := p.project(&pb.DrainStatus{Id: 1, Bytes: 80e6, BytesDone: mb * 1e6, BytesPerS: mb * 1e6 / age, StillMs: still * 1000})
+		_, unstalled := p.project(&pb.DrainStatus{Id: 1, Bytes: 80e6, BytesDone: mb * 1e6, AgeMs: age * 1000, StillMs: still * 1000})
 		return unstalled
 	}
 	see(32, 4, 31)

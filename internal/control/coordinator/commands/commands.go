@@ -36,6 +36,7 @@ type request struct {
 	draining         uint64
 	verification     *inspect.Verification
 	records          []uint64 // the checkpoints whose bundles it needs
+	pinsFound        uint32   // in the store
 	bytes, bytesDone int64    // that it verifies, apart from the verification in hand
 }
 
@@ -168,6 +169,7 @@ func (d *Desk) fullStatus(brief bool) *pb.Status {
 	d.handover.Describe(s, d.supervised)
 	s.Keepers, s.ShrinkPrice = d.keepers.Status(), d.keepers.Price()
 	for _, r := range d.requests {
+		s.PinsFound = max(s.PinsFound, r.pinsFound)
 		s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+r.bytes, s.VerifyBytesDone+r.bytesDone
 		if v := r.verification; v != nil {
 			s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+v.Bytes(), s.VerifyBytesDone+v.BytesDone()
@@ -260,11 +262,22 @@ func verdict(err error) *pb.Answer {
 
 func answer(a *pb.Answer) poll { return func() *pb.Answer { return a } }
 
+// list can hold ranks back while another of them takes the job back, so that their own limit on that wait need not cover a drain.
+func (d *Desk) list(r *request) poll {
+	return func() *pb.Answer {
+		draining := d.work.DrainError() == "" && d.term.Since(d.work.DrainMoved()) < d.term.AttemptDeadline()
+		if r.command.AfterRollback && d.cat.RollingBack() && draining {
+			return nil
+		}
+		return &pb.Answer{Checkpoints: d.reporter.List()}
+	}
+}
+
 func (d *Desk) start(r *request) (poll, error) {
 	command := r.command
 	switch command.Verb {
 	case pb.Command_LIST:
-		return func() *pb.Answer { return &pb.Answer{Checkpoints: d.reporter.List()} }, nil
+		return d.list(r), nil
 	case pb.Command_RECOVER:
 		return d.listOnceLookedAt(), nil
 	case pb.Command_PLAN_RESTORE:

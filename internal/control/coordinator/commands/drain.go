@@ -43,7 +43,7 @@ func (d *Desk) drain(r *request) poll {
 				return nil
 			}
 		}
-		stranded, coming := d.strandedPins(pins, asked)
+		stranded, coming := d.strandedPins(r, pins, asked)
 		var err error
 		switch fate := d.fateOf(newest, asked); {
 		case coming || fate == storeAwaits || d.mendsMonths(asked) || d.findsAgain() || d.attempts.MissesUntold() || slices.ContainsFunc(owed, func(id uint64) bool { return d.onItsWay(id, asked) }):
@@ -164,13 +164,15 @@ func (d *Desk) findsAgain() bool {
 }
 
 // strandedPins returns those of pins that cannot reach the store, and whether any other has yet to.
-func (d *Desk) strandedPins(pins []uint64, asked time.Time) (stranded []uint64, coming bool) {
+func (d *Desk) strandedPins(r *request, pins []uint64, asked time.Time) (stranded []uint64, coming bool) {
+	r.pinsFound = 0
 	for _, id := range pins {
 		if !d.cat.Pinned(id) {
 			continue
 		}
 		switch k := d.cat.Find(id); d.fateOf(k, asked) {
 		case storeHas:
+			r.pinsFound++
 			coming = coming || !slices.Contains(d.cat.Stored.Pins, id)
 		case storeLacks:
 			stranded = append(stranded, id)

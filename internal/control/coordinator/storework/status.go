@@ -33,6 +33,7 @@ func (w *Work) DrainStatus() *pb.DrainStatus {
 		s.Setback = cmp.Or(s.Setback, t.Setback())
 	}
 	s.BytesDone, s.Bytes = w.DrainedBytes(k)
-	s.BytesPerS = int64(float64(s.BytesDone) / max(w.term.Since(time.UnixMilli(w.cat.Drain.StartedUnixMs)), time.Millisecond).Seconds())
+	age := max(w.term.Since(time.UnixMilli(w.cat.Drain.StartedUnixMs)), time.Millisecond)
+	s.AgeMs, s.BytesPerS = age.Milliseconds(), int64(float64(s.BytesDone)/age.Seconds())
 	return s
 }
