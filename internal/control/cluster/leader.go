@@ -226,7 +226,7 @@ func (l *leader) release(out coordinator.Output) {
 			// The lease must not speak for a leader that can commit nothing.
 			for l.era.outvoted.Load() && rpc.Sleep(l.ctx, timing.Soon) {
 			}
-			ctx, cancel := context.WithTimeout(l.ctx, storejob.Timeout(job))
+			ctx, cancel := storejob.Limit(l.ctx, job)
 			defer cancel()
 			err := storejob.Run(ctx, m.Store, stored, job)
 			if renewal != nil && err == nil {

@@ -5,7 +5,6 @@ package storejob
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -39,17 +38,17 @@ func Run(ctx context.Context, st store.Store, stored *pb.Ledger, job Job) error 
 	return err
 }
 
-// Timeout is how long a job may take.
-func Timeout(job Job) time.Duration {
+// Limit returns the context for a job. It ends once the store has long been silent, since a job may need a call for each of thousands of bundles.
+func Limit(ctx context.Context, job Job) (context.Context, context.CancelFunc) {
 	switch job.(type) {
 	case *Sweep:
-		return timing.Sweep // drains may wait for it, and the next goes on where it stopped
+		return context.WithTimeout(ctx, timing.Sweep) // drains may wait for it, and the next goes on where it stopped
 	case *WriteManifest:
-		return timing.StoreWork + store.MostSettle
+		return store.WhileMoving(ctx, timing.StoreWork+store.MostSettle)
 	case *Patrol:
-		return math.MaxInt64 // nothing waits for it, and each try at a file that hangs would leave a thread behind
+		return context.WithCancel(ctx) // nothing waits for it, and each try at a file that hangs would leave a thread behind
 	}
-	return timing.StoreWork
+	return store.WhileMoving(ctx, timing.StoreWork)
 }
 
 // Append adds an entry to the store log.

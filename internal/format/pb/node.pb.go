@@ -1528,6 +1528,7 @@ type RoundReport struct {
 	Error           string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`                                        // a rank here cannot be restored
 	CorruptBundle   uint64                 `protobuf:"fixed64,4,opt,name=corrupt_bundle,json=corruptBundle,proto3" json:"corrupt_bundle,omitempty"` // with error: every source answered, and none had a good copy of one chunk
 	Tiers           *TierBytes             `protobuf:"bytes,5,opt,name=tiers,proto3" json:"tiers,omitempty"`
+	Arriving        int64                  `protobuf:"varint,870,opt,name=arriving,proto3" json:"arriving,omitempty"`                                     // from the store, of chunks that are not whole yet
 	ErrorCode       int32                  `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`                    // a errcode.Code
 	UnreachedBundle uint64                 `protobuf:"fixed64,7,opt,name=unreached_bundle,json=unreachedBundle,proto3" json:"unreached_bundle,omitempty"` // with error: nothing of it came for the restore wait
 	Wish            *Wish                  `protobuf:"bytes,30,opt,name=wish,proto3" json:"wish,omitempty"`                                               // set once a rank here asks for other blocks than it saved
@@ -1606,6 +1607,13 @@ func (x *RoundReport) GetTiers() *TierBytes {
 		return x.Tiers
 	}
 	return nil
+}
+
+func (x *RoundReport) GetArriving() int64 {
+	if x != nil {
+		return x.Arriving
+	}
+	return 0
 }
 
 func (x *RoundReport) GetErrorCode() int32 {
@@ -2589,7 +2597,7 @@ type RunOrders struct {
 	Stop           bool                   `protobuf:"varint,8,opt,name=stop,proto3" json:"stop,omitempty"`                                                   // advice: take a last checkpoint and exit
 	Vouched        uint64                 `protobuf:"varint,20,opt,name=vouched,proto3" json:"vouched,omitempty"`                                            // a question of the report, after which the run was shown to be the current one
 	VouchedByStore uint64                 `protobuf:"varint,30,opt,name=vouched_by_store,json=vouchedByStore,proto3" json:"vouched_by_store,omitempty"`      // such a question, after which the store also showed that no later allocation had begun
-	RoomBeat       int64                  `protobuf:"varint,22,opt,name=room_beat,json=roomBeat,proto3" json:"room_beat,omitempty"`                          // rises while a required call waits for room that a drain is making; else 0
+	RoomBeat       int64                  `protobuf:"varint,22,opt,name=room_beat,json=roomBeat,proto3" json:"room_beat,omitempty"`                          // rises while a long save gets on, or a drain that a call waits for; else 0
 	OwedPins       []uint64               `protobuf:"varint,21,rep,packed,name=owed_pins,json=owedPins,proto3" json:"owed_pins,omitempty"`                   // the open attempts with KEDGE_PIN of which every later epoch of these nodes will learn
 	UnrecordedPins []uint64               `protobuf:"varint,70,rep,packed,name=unrecorded_pins,json=unrecordedPins,proto3" json:"unrecorded_pins,omitempty"` // those of them that the store log lacked at that moment
 	unknownFields  protoimpl.UnknownFields
@@ -3461,13 +3469,14 @@ const file_node_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06MEMORY\x10\x01\x12\b\n" +
-	"\x04DISK\x10\x02\"\xf9\x03\n" +
+	"\x04DISK\x10\x02\"\x96\x04\n" +
 	"\vRoundReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\rR\brestored\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12%\n" +
 	"\x0ecorrupt_bundle\x18\x04 \x01(\x06R\rcorruptBundle\x12&\n" +
-	"\x05tiers\x18\x05 \x01(\v2\x10.kedge.TierBytesR\x05tiers\x12\x1d\n" +
+	"\x05tiers\x18\x05 \x01(\v2\x10.kedge.TierBytesR\x05tiers\x12\x1b\n" +
+	"\barriving\x18\xe6\x06 \x01(\x03R\barriving\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x06 \x01(\x05R\terrorCode\x12)\n" +
 	"\x10unreached_bundle\x18\a \x01(\x06R\x0funreachedBundle\x12\x1f\n" +

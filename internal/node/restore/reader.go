@@ -25,6 +25,18 @@ type Tally struct {
 	memory, disk, peer, store atomic.Int64
 	// Streamed is what the store has sent, which shows progress within a chunk.
 	Streamed atomic.Int64
+
+	seenTotal, seenStreamed int64 // when Arriving last found another chunk
+}
+
+// Arriving returns how much the store has sent since the last whole chunk, so that a slow read is not taken for one that has stalled.
+// Tries that fail add no more than one chunk. The caller holds the board's lock.
+func (t *Tally) Arriving() int64 {
+	total, streamed := t.Total(), t.Streamed.Load()
+	if total != t.seenTotal {
+		t.seenTotal, t.seenStreamed = total, streamed
+	}
+	return min(streamed-t.seenStreamed, bundle.ChunkBytes)
 }
 
 func (t *Tally) Report() *pb.TierBytes {

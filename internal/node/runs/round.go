@@ -201,7 +201,7 @@ func (rd *round) source(rank uint32) *pb.Source {
 }
 
 func (rd *round) report() *pb.RoundReport {
-	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Reread: rd.reread, Tiers: rd.tiers.Report(), Wish: rd.resharding.sent, Arrays: rd.arrays, Loaded: rd.loaded}
+	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Reread: rd.reread, Tiers: rd.tiers.Report(), Arriving: rd.tiers.Arriving(), Wish: rd.resharding.sent, Arrays: rd.arrays, Loaded: rd.loaded}
 	for _, k := range rd.run.ranks {
 		if k.restore != nil && k.restore.round == rd && k.untold {
 			report.Untold++

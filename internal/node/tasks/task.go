@@ -126,6 +126,8 @@ func (t *task) report() *pb.TaskReport {
 	// A task that verifies two tiers counts both, so that the leader sees it move throughout.
 	if report.BytesDone = t.read.Total(); t.order.Kind == pb.Task_DRAIN {
 		report.BytesDone, report.Opened = t.drained.Load(), t.opened.Load()
+	} else if !t.done {
+		report.BytesDone += t.read.Arriving()
 	}
 	if err := t.setbacks.Current(); err != nil {
 		report.Setback = board.Text(err)

@@ -53,7 +53,7 @@ func (l *listing) get(ctx context.Context, st store.Store) ([]*stored.Checkpoint
 }
 
 func listStore(ctx context.Context, st store.Store) *listed {
-	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	ctx, cancel := store.WhileMoving(ctx, listingTimeout)
 	defer cancel()
 	began := time.Now()
 	found, err := stored.Read(ctx, st)

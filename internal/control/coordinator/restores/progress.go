@@ -11,6 +11,15 @@ func (rs *Restores) followRestore(r *round, t *tally) {
 	before := r.read.Bytes()
 	r.read.Reach(total, rs.term.Now())
 	rs.restores.Add(r.read.Bytes()-before, rs.term.Now())
+	// A rank waits for the reading ahead that has begun on its shard, whose bytes its own round does not count.
+	coming := t.arriving
+	for _, task := range rs.tasks.All() {
+		if task.Kind == pb.Task_STAGE {
+			coming += task.Done()
+		}
+	}
+	rs.restores.Add(coming-r.coming, rs.term.Now())
+	r.coming = coming
 	for _, f := range r.resharding.fetches {
 		if f.task != nil && f.task.Done() > 0 && f.task.Moved().After(rs.restores.At()) {
 			rs.restores.Add(1, f.task.Moved())

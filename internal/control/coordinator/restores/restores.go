@@ -70,6 +70,7 @@ type round struct {
 	cramped bool      // an event has said that a node lacks room
 	owners  []int32   // rank to bundle, in the chosen checkpoint
 	read    term.Motion
+	coming  int64 // the bytes that its ranks did not have yet in the last step, and that were on the nodes
 	trials  trials
 	deaf    []*fleet.Node // readers that have failed a trial which another node passed
 
@@ -80,6 +81,7 @@ type round struct {
 type tally struct {
 	restored     uint32
 	tiers        *pb.TierBytes
+	arriving     int64
 	failure      *pb.RoundReport
 	failedOn     *fleet.Node
 	allFailed    []suspect
@@ -148,6 +150,7 @@ func (rs *Restores) tallyRounds(run *pb.Run) map[uint64]*tally {
 			t.tiers.Disk += r.Tiers.GetDisk()
 			t.tiers.Peer += r.Tiers.GetPeer()
 			t.tiers.Store += r.Tiers.GetStore()
+			t.arriving += r.Arriving
 			if r.NoRoom != "" {
 				t.cramped = append(t.cramped, cramped{p.Node, r.NoRoom})
 			}
