@@ -65,6 +65,8 @@ int kedge_reread(kedge_t *k, kedge_info_t *info);
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
 /* The same, with the version of a VeloC name that each holds, or -1, for the caller to free too. */
 int kedge_list_versions(kedge_t *k, const char *name, kedge_kept_t **kept, int64_t **versions, size_t *count);
+/* It rises while a long save gets on, or a drain that one of the run's calls waits for. */
+uint64_t kedge_room_beat(const kedge_t *k);
 /* Pins the newer checkpoints, and does as `kedge rollback` does. That ends the run. */
 int kedge_roll_back(kedge_t *k, int64_t id);
 /* Whether a file is this user's. beside is any name in its directory. */

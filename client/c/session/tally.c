@@ -1,6 +1,8 @@
 /* Counts the checkpoint calls, tells the agent of each, and learns what became of it. */
 #include "private.h"
 
+#include "../history.h"
+
 void kdg_count_call(kedge_t *k, const struct attempt *a) {
   kdg_read_status(k);
   k->session->calls++, k->session->restores = 0;
@@ -43,14 +45,14 @@ bool kdg_post_call(kedge_t *k, struct attempt *a, const struct message *begin, i
   return true;
 }
 
-static uint64_t room_beat(const kedge_t *k) { return k->session->status_page ? k->session->status_page->room_beat : 0; }
+uint64_t kedge_room_beat(const kedge_t *k) { return k->session->status_page ? k->session->status_page->room_beat : 0; }
 
 /* A required call's time starts again for as long as a drain is making room for it. */
 static int await_buffer(kedge_t *k, struct attempt *a, struct message *m) {
   for (const uint64_t id = m->id;; m->id = id) {
-    uint64_t beat = room_beat(k);
+    uint64_t beat = kedge_room_beat(k);
     int code = kdg_await(k, m, &a->buffer_fd, a->deadline);
-    if (!(a->flags & KEDGE_REQUIRED) || room_beat(k) == beat) return code;
+    if (!(a->flags & KEDGE_REQUIRED) || kedge_room_beat(k) == beat) return code;
     a->deadline = kdg_after(k->required_timeout);
     if (code != KEDGE_ETIMEOUT) return code;
     k->error[0] = 0;

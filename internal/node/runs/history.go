@@ -17,7 +17,7 @@ func (k *rank) Label(seq uint64, label string) {
 
 // Kept implements snapshot.Historian.
 func (k *rank) Kept(ctx context.Context) (kept []snapshot.Kept, err error) {
-	answer, err := k.host.command(ctx, &pb.Command{Verb: pb.Command_LIST, Wait: true})
+	answer, err := k.host.command(ctx, &pb.Command{Verb: pb.Command_LIST, Wait: true, AfterRollback: true})
 	for _, c := range answer.GetCheckpoints() {
 		if c.State != pb.StateLost {
 			kept = append(kept, snapshot.Kept{
