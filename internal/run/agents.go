@@ -80,6 +80,10 @@ func (a *agents) start(hosts []string) error {
 	if from != nil && len(hosts) == 1 {
 		argv = append(slices.Clip(argv), "--spare-of", from.ensemble)
 	}
+	if agent := simulatedAgent.Load(); agent != nil {
+		a.simulate(*agent, hosts, argv)
+		return nil
+	}
 	commands, err := a.prepare(hosts, argv)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package store
 import (
 	"io/fs"
 	"strings"
+	"sync/atomic"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
@@ -23,7 +24,18 @@ func Open(text string) (Store, error) {
 	if err := d.readSettle(); err != nil {
 		return nil, err
 	}
+	if wrap := interposed.Load(); wrap != nil {
+		return (*wrap)(name.Dir, d), nil
+	}
 	return d, nil
+}
+
+var interposed atomic.Pointer[func(string, Store) Store]
+
+// Interpose puts wrap around every directory that this process opens, until stop. It is for tests, one at a time.
+func Interpose(wrap func(dir string, st Store) Store) (stop func()) {
+	interposed.Store(&wrap)
+	return func() { interposed.Store(nil) }
 }
 
 // unfinishedPrefix comes before the random part of the name of a file that is still being written.

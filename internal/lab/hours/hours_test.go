@@ -54,6 +54,7 @@ func TestSlowLinks(t *testing.T) {
 		n.in.rate.Store(nodeBytes / 200)
 	}
 	w.finish(3, run.Config{})
+	require.NotZero(t, w.roomBeat.Load(), "a required call that waited for the buffer would time out")
 	require.Len(t, w.launches, 1)
 }
 

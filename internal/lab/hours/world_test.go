@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,6 +40,7 @@ const (
 	nodeBytes       = 40e9
 	scale           = int64(nodeBytes) / (ranksPerNode * rankBytes)
 
+	grain     = 100 * time.Millisecond
 	linkRate  = 5e9
 	storeRate = working * nodeBytes / 2000 // a drain or a cold restore takes 2,000 s
 	stepTime  = 5 * time.Minute            // each ends with a checkpoint
@@ -51,7 +51,7 @@ type world struct {
 	*testing.T
 	dir   string
 	began time.Time
-	store pipe
+	store *pipe
 	nodes []*node
 	racks int
 
@@ -62,14 +62,15 @@ type world struct {
 
 	log      []string
 	launches []time.Time
-	resumed  []int64  // the step that each launch went on from
-	skipped  sync.Map // why, by step
-	savedIn  sync.Map // the time from the call, by step
+	resumed  []int64       // the step that each launch went on from
+	skipped  sync.Map      // why, by step
+	roomBeat atomic.Uint64 // the last that a rank heard
+	savedIn  sync.Map      // the time from the call, by step
 }
 
 type node struct {
 	name    string
-	in, out pipe
+	in, out *pipe
 	delay   atomic.Int64 // of each write and sync on its disk
 	host    snapshot.Host
 	life    context.Context
@@ -79,7 +80,7 @@ type node struct {
 func newWorld(t *testing.T, racks int) *world { return newWorldAt(t, racks, 0) }
 
 func newWorldAt(t *testing.T, racks int, heartbeat time.Duration) *world {
-	w := &world{T: t, racks: racks, heartbeat: heartbeat, dir: t.TempDir(), began: time.Now(), beforeStep: func(context.Context, int, int64) {}}
+	w := &world{T: t, store: newPipe(storeRate, scale, grain), racks: racks, heartbeat: heartbeat, dir: t.TempDir(), began: time.Now(), beforeStep: func(context.Context, int, int64) {}}
 	t.Cleanup(vfs.Observe(func(op vfs.Op) {
 		for _, n := range w.nodes {
 			if strings.HasPrefix(op.Path, filepath.Join(w.dir, n.name)+"/") && (op.Verb == vfs.Wrote || op.Verb == vfs.Synced) {
@@ -103,9 +104,7 @@ func (w *world) allocate(allocation string) {
 
 func (w *world) start(allocation string, takeOver bool) {
 	for i := range working + spares {
-		n := &node{name: fmt.Sprint(allocation, i)}
-		n.in.rate.Store(linkRate)
-		n.out.rate.Store(linkRate)
+		n := &node{name: fmt.Sprint(allocation, i), in: newPipe(linkRate, scale, grain), out: newPipe(linkRate, scale, grain)}
 		w.nodes = append(w.nodes, n)
 		c := agent.Defaults()
 		c.Store, c.Dir, c.Name, c.Domain = filepath.Join(w.dir, "store"), filepath.Join(w.dir, n.name), n.name, fmt.Sprint("rack", i%w.racks)
@@ -120,13 +119,9 @@ func (w *world) start(allocation string, takeOver bool) {
 		var running sync.WaitGroup
 		n.stop = func() { cancel(); running.Wait() }
 		running.Go(func() {
-			err := agent.Simulate(n.life, c, shared, slowStore{shared, &w.store}, func(hello *pb.Hello, host snapshot.Host) {
+			err := agent.Simulate(n.life, c, shared, slowStore{shared, w.store, rankBytes, new(sync.Mutex)}, true, func(hello *pb.Hello, host snapshot.Host) {
 				n.host = host
-				// Control messages are no smaller for the scale, so they take no time.
-				_, port, _ := net.SplitHostPort(hello.ControlAddress)
-				hello.ControlAddress = "127.0.0.1:" + port
-				_, port, _ = net.SplitHostPort(hello.DataAddress)
-				assert.NoError(w, relay(n.life, hello.DataAddress, "127.0.0.1:"+port, &n.in, &n.out))
+				assert.NoError(w, plugIn(n.life, hello, n.in, n.out))
 			})
 			assert.Error(w, n.life.Err(), "%s ended: %v", n.name, err)
 		})
@@ -188,7 +183,7 @@ func (w *world) launch(ctx context.Context, run string, hosts []*pb.Hello, last 
 	for i, hello := range hosts {
 		n := w.nodes[hello.Name[len(hello.Name)-1]-'0']
 		defer context.AfterFunc(n.life, func() { abort(errors.New("a rank was killed")) })()
-		k, opened := n.host.Open(snapshot.Hello{Job: "job", Run: run, Rank: uint32(i), Size: uint32(len(hosts))}, func(snapshot.Status) {})
+		k, opened := n.host.Open(snapshot.Hello{Job: "job", Run: run, Rank: uint32(i), Size: uint32(len(hosts))}, func(s snapshot.Status) { w.roomBeat.Store(s.RoomBeat) })
 		if opened != nil {
 			return opened
 		}

@@ -13,8 +13,8 @@ import (
 )
 
 // Simulate is Run for ranks that are goroutines of this process. Bundles go to paced, a view of the shared store.
-// It calls ready before the agent joins its cluster.
-func Simulate(ctx context.Context, config Config, shared, paced store.Store, ready func(*pb.Hello, snapshot.Host)) error {
+// It calls ready before the agent joins its cluster. Without sounds, the agent does not look for loss on its links.
+func Simulate(ctx context.Context, config Config, shared, paced store.Store, sounds bool, ready func(*pb.Hello, snapshot.Host)) error {
 	if err := config.complete(); err != nil {
 		return err
 	}
@@ -23,7 +23,7 @@ func Simulate(ctx context.Context, config Config, shared, paced store.Store, rea
 		return err
 	}
 	defer a.close()
-	a.store = shared
+	a.store, a.sounder.Silent = shared, !sounds
 	a.held.Pool.Simulate(tier.Memory{Limit: 256 << 30, Free: 128 << 30, Source: "the simulation"})
 	return a.serve(func(ctx context.Context, c cluster.Config, n cluster.Node) error {
 		ready(c.Hello, a.runs)

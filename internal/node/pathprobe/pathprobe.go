@@ -34,6 +34,8 @@ const lateAfter = 250 * time.Millisecond
 
 // Sounder is one node's end of its paths. Only Follow, Paths and LateBeats may be called while it runs.
 type Sounder struct {
+	Silent bool // for a long simulation, most of whose work the soundings would be
+
 	wanted atomic.Pointer[[]*pb.Peer]
 	found  atomic.Pointer[[]*pb.Path]
 	late   atomic.Uint32 // a bit for each beat
@@ -74,7 +76,9 @@ func (s *Sounder) LateBeats() uint32 { return uint32(bits.OnesCount8(uint8(s.lat
 
 // Run sounds from the UDP port that has the data port's number, until ctx ends. It calls changed when Paths or LateBeats has.
 func (s *Sounder) Run(ctx context.Context, name string, data net.Addr, secret []byte, changed func()) (err error) {
-	if s.socket, err = open(ctx, data.String()); err != nil {
+	if s.Silent {
+		return nil
+	} else if s.socket, err = open(ctx, data.String()); err != nil {
 		return err
 	}
 	defer s.socket.close()
