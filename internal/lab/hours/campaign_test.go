@@ -89,7 +89,7 @@ type campaign struct {
 // Each of these has two short allocations.
 
 func TestCampaignWithKeepers(t *testing.T) {
-	plan{1, 4 * time.Hour, 7 * time.Hour, []feature{months, pins, keepers}}.run(t)
+	plan{6, 4 * time.Hour, 6 * time.Hour, []feature{months, pins, keepers}}.run(t)
 }
 
 func TestCampaignWithChecks(t *testing.T) {

@@ -162,7 +162,7 @@ func (c *campaign) judgeEnd(a *allocation, ofKeepers bool) {
 	case ofKeepers:
 	case a.launches > 1+a.failures:
 		c.wrong("%s had %d launches for %d failures", a.name, a.launches, a.failures)
-	case a.result.Heir != "":
+	case a.result.Heir != "" || a.result.Keepers != "" && a.eagerKeepers:
 	case a.computed < c.allocationTime-mostOverhead:
 		c.wrong("%s has computed for only %v", a.name, a.computed)
 	case unused > mostUnused(a):

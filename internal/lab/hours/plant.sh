@@ -21,6 +21,6 @@ plant() {
 }
 
 plant lead-forgets-pins launch/supervisor/lead.go 's/forPins := time.Duration(s.pins)/forPins := 0/' CampaignWithChecks
-plant reading-ahead-is-silence control/coordinator/restores/progress.go 's/coming += task.Done()/coming += 0/' CampaignWithChecks
+plant reading-ahead-is-silence control/coordinator/restores/progress.go 's/coming += task.Done()/coming += 0/' CampaignWithKeepers
 plant slow-read-is-a-stall node/tasks/task.go 's/BytesDone += t.read.Arriving()/BytesDone += 0/' CampaignWithChecks
 exit "$missed"

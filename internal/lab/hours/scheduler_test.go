@@ -25,6 +25,7 @@ type allocation struct {
 	began, limit time.Time
 	life         context.Context // ends with its `kedge run`
 	done         chan struct{}
+	eagerKeepers bool // the job stops for them at once
 
 	// These need the campaign's lock until it is done.
 	launches, failures int
@@ -46,6 +47,7 @@ func (c *campaign) allocate(n int, before *allocation, isLast bool) *allocation 
 		config.Shrink = "2"
 	}
 	a := c.submit("job", working+spares, c.allocationTime, features, config)
+	a.eagerKeepers = oneOf(c.dice(n, "eager"), false, true)
 	c.background.Go(func() { c.failNodes(c.dice(n, "nodes"), a) })
 	for _, f := range a.features {
 		if do := map[feature]func(dice, *allocation){pins: c.pinSome, verify: c.verifyAll, outages: c.failStore, keepers: c.sendKeepers}[f]; do != nil {
@@ -60,9 +62,10 @@ func (c *campaign) nearEnd(d dice) time.Duration {
 	return c.allocationTime - d.between(30*time.Minute, min(3*time.Hour, c.allocationTime/2))
 }
 
+// sendKeepers has them stand by, or take the job at once.
 func (c *campaign) sendKeepers(d dice, a *allocation) {
 	if rpc.Sleep(a.life, c.nearEnd(d)) {
-		c.submit("keepers", 2, time.Until(a.limit)+4*time.Hour, []feature{keepers}, run.Config{AsKeepers: true})
+		c.submit("keepers", 2, time.Until(a.limit)+4*time.Hour, []feature{keepers}, run.Config{AsKeepers: true, TakeOver: a.eagerKeepers})
 	}
 }
 

@@ -26,20 +26,20 @@ func (at *Attempts) awaitsDrain(a *Attempt, room Room) bool {
 func (at *Attempts) followRoom(a *Attempt, room Room) {
 	if moved := at.work.Moved(); at.awaitsDrain(a, room) {
 		a.times.drained = moved
-		at.creditDrain(moved)
+		creditDrain(at, moved)
 	} else if at.term.Since(a.times.called) > at.term.ConfiguredDeadline()/2 { // the next call may wait for this one's buffer
-		at.beat(a.times.stirred)
+		beat(at, a.times.stirred)
 	}
 }
 
 // beat has the ranks hear of progress, which starts their own waits again. It changes their orders once in a report's time at most.
-func (at *Attempts) beat(moved time.Time) {
+func beat(at *Attempts, moved time.Time) {
 	at.roomBeat = max(at.roomBeat, moved.Truncate(at.fleet.Pace().Report()).Unix())
 }
 
 // creditDrain counts the store's last progress as that of the run's saves.
-func (at *Attempts) creditDrain(moved time.Time) {
-	if at.beat(moved); moved.After(at.saves.At()) {
+func creditDrain(at *Attempts, moved time.Time) {
+	if beat(at, moved); moved.After(at.saves.At()) {
 		at.saves.Add(1, moved)
 	}
 }

@@ -160,6 +160,6 @@ func (at *Attempts) routeViaStore(k *pb.Checkpoint) {
 // followStoreSave counts the drain of a checkpoint that is saved through the store, or that a rollback waits for, as a save.
 func (at *Attempts) followStoreSave() {
 	if k := at.cat.Find(at.cat.Drain.Id); k != nil && (k.ViaStore() && !k.Saved() || k == at.cat.RollbackSource()) {
-		at.creditDrain(at.work.DrainMoved())
+		creditDrain(at, at.work.DrainMoved())
 	}
 }
