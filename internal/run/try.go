@@ -141,7 +141,7 @@ func (r *runner) newSupervisor(ctx context.Context) (supervisor.Supervisor, erro
 		return nil, err
 	}
 	r.site.afterFinish, r.site.stayed = before.GetState() == jobstate.Finished, before.GetRanksStay()
-	if r.poster, err = startPoster(ctx, r.Store, before, r.try.sign); err != nil {
+	if r.poster, err = startPoster(ctx, r.Store, before, r.sign); err != nil {
 		return nil, err
 	}
 	config := r.site.supervision()
