@@ -46,9 +46,14 @@ func (p Packed) sealedAs(chunk Hash) bool { return p.sealed != nil && *p.sealed 
 // The chunk stays raw, where it lies, if nothing is gained. So it does with an error, which means a fault in the
 // codec or in this node's memory, and should be logged.
 func Pack(chunk, room []byte, see func(offset int, piece []byte)) (Sealed, error) {
+	return PackWith(codec.Thorough, chunk, room, see)
+}
+
+// PackWith is Pack with a choice of effort.
+func PackWith(effort codec.Effort, chunk, room []byte, see func(offset int, piece []byte)) (Sealed, error) {
 	var raw, stored xxh3.Hasher
 	seen := 0
-	data, id, err := codec.Pack(room, chunk, codec.Observer{
+	data, id, err := codec.Pack(room, chunk, effort, codec.Observer{
 		Original: func(offset int, piece []byte) {
 			add(&raw, offset, piece)
 			end := offset + len(piece)

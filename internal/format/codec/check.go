@@ -17,12 +17,12 @@ var errDiffers = errors.New("a compressed chunk does not match its original")
 
 // Pack is Encode, into room from its start, and proves the result: it decodes that as Decode would, and compares.
 // With an error the format is Raw, and the fault is in the codec or in the machine.
-func Pack(room, src []byte, observer Observer) ([]byte, ID, error) {
+func Pack(room, src []byte, effort Effort, observer Observer) ([]byte, ID, error) {
 	w := takeWorkspace()
 	defer w.release()
 	room = slices.Grow(room[:0], len(src))[:len(src)]
 	c, passed := check{w: w, src: src}, false
-	size, id := w.encode(room, src, func(lanes []byte) { c.follow(lanes, blockRoom, observer) }, func(offset int, tile []byte) {
+	size, id := w.encode(room, src, effort, func(lanes []byte) { c.follow(lanes, blockRoom, observer) }, func(offset int, tile []byte) {
 		observer.Original(offset, tile)
 		passed = true
 	})

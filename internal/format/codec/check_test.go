@@ -12,7 +12,7 @@ import (
 // witnessed is Pack, and also returns the chunk as the observer saw it. It calls meddle after each piece of that.
 func witnessed(t *testing.T, room, src []byte, meddle func(offset int)) (original, encoded []byte, id ID, err error) {
 	var seen []byte
-	encoded, id, err = Pack(room, src, Observer{
+	encoded, id, err = Pack(room, src, Thorough, Observer{
 		Original: func(offset int, piece []byte) {
 			original = append(original[:offset], piece...)
 			meddle(offset)

@@ -24,6 +24,16 @@ const (
 	Lanes ID = 3 // arrays of numbers
 )
 
+// Effort is the least share of a chunk that zstd must be likely to save, beyond the quicker formats. It takes about eight times as long as they do.
+type Effort float64
+
+// The efforts.
+const (
+	Thorough Effort = 0
+	// Hasty is for a chunk that a job waits for. See journal/zstd-in-the-pause.md.
+	Hasty Effort = 0.1
+)
+
 var errDamaged = errors.New("damaged chunk")
 
 const lineBytes = 64 // of the cache
@@ -96,7 +106,7 @@ func Encode(dst, src []byte) ([]byte, ID) {
 	w := takeWorkspace()
 	defer w.release()
 	grown := slices.Grow(dst, len(src))
-	size, id := w.encode(grown[len(dst):][:len(src)], src, func([]byte) {}, func(int, []byte) {})
+	size, id := w.encode(grown[len(dst):][:len(src)], src, Thorough, func([]byte) {}, func(int, []byte) {})
 	if id == Raw {
 		return dst, Raw
 	}
@@ -113,7 +123,7 @@ const (
 )
 
 // encode goes through src once. On the way it shows what Lanes has written, or if that has no chance, each tile of src.
-func (w *workspace) encode(out, src []byte, grown func(lanes []byte), passed func(offset int, tile []byte)) (size int, id ID) {
+func (w *workspace) encode(out, src []byte, effort Effort, grown func(lanes []byte), passed func(offset int, tile []byte)) (size int, id ID) {
 	size, zstdPays := len(src), true
 	if len(src) >= smallChunk {
 		p := detect(src)
@@ -132,7 +142,7 @@ func (w *workspace) encode(out, src []byte, grown func(lanes []byte), passed fun
 				w.survey.draw(src, at+tileBytes)
 			}
 		}
-		zstdPays = w.survey.zstdPays(src, out[:size], p)
+		zstdPays = w.survey.zstdPays(src, out[:size], p, effort)
 	}
 	if zstdPays {
 		if w.temp = w.encoder.EncodeAll(src, w.temp[:0]); len(w.temp) < size {

@@ -231,3 +231,37 @@ func BenchmarkCodec(b *testing.B) {
 		}
 	}
 }
+
+// columns is a field on an unstructured mesh: each point's levels lie together, with zeros below its floor. In some waters all points are alike.
+func columns(points int) []float64 {
+	const levels = 47
+	random, values := rand.New(rand.NewPCG(3, 4)), make([]float64, points*levels)
+	for point := range points {
+		for level := range 30 + int(10*math.Sin(float64(point)/23)) {
+			if values[point*levels+level] = float64(point/400) + 22*math.Exp(-float64(level)/11); point/40%2 == 0 {
+				values[point*levels+level] += math.Sin(float64(point)/9) + 0.01*random.NormFloat64()
+			}
+		}
+	}
+	return values
+}
+
+func TestHasteLeavesZstdToChunksThatItWouldShrinkMuch(t *testing.T) {
+	unseen := Observer{Original: func(int, []byte) {}, Encoded: func(int, []byte) {}}
+	mesh := bytesOf(binary.LittleEndian, columns(chunkBytes/8/47))
+	hasty, id, err := Pack(nil, mesh, Hasty, unseen)
+	require.NoError(t, err)
+	require.Equal(t, Lanes, id)
+	var s survey
+	require.True(t, s.zstdPays(mesh, hasty, detect(mesh), Thorough))
+	require.False(t, s.zstdPays(mesh, hasty, detect(mesh), Hasty))
+	require.Less(t, len(hasty)-roundTrip(t, mesh), len(mesh)/10)
+
+	text, err := os.ReadFile("codec.go")
+	require.NoError(t, err)
+	for _, data := range [][]byte{bytesOf(binary.BigEndian, slices.Repeat(waves[float64](60000, 0.01), 4)), text} {
+		hasty, _, err := Pack(nil, data, Hasty, unseen)
+		require.NoError(t, err)
+		require.Equal(t, roundTrip(t, data), len(hasty))
+	}
+}

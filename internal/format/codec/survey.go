@@ -17,18 +17,24 @@ const (
 	nearlyEmpty = 1.0 / 64
 	// manyCopies is the share of copied words from which zstd can beat Lanes.
 	manyCopies = 1.0 / 8
+	// uncopiedKept is what zstd leaves of words that are neither copies nor in runs.
+	uncopiedKept = 0.9
 )
 
 // zstdPays reports whether zstd may make src smaller than encoded is.
-func (s *survey) zstdPays(src, encoded []byte, p profile) bool {
+func (s *survey) zstdPays(src, encoded []byte, p profile, effort Effort) bool {
 	kept := float64(len(encoded)) / float64(len(src))
+	aim := kept - float64(effort)
 	switch {
-	case len(encoded) == headBytes: // all is the fill
+	case len(encoded) == headBytes, aim <= 0: // in the first case all is the fill
 		return false
-	case p.changing < kept*2/3, entropy(src) < 0.8*kept, kept < nearlyEmpty && entropy(encoded) < 0.8:
+	case p.changing < min(aim, kept*2/3), entropy(src) < min(aim, 0.8*kept), kept < nearlyEmpty && entropy(encoded) < 0.8:
 		return true
+	case !s.anyCopy(src):
+		return false
 	}
-	return s.anyCopy(src) && s.copied(src, p.width) > manyCopies
+	copied := s.copied(src, p.width)
+	return copied > manyCopies && (effort == Thorough || uncopiedKept*p.changing*(1-copied) < aim)
 }
 
 // entropy estimates the share of src that a Huffman code for its bytes would leave.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
@@ -79,7 +80,12 @@ func (saver *Saver) pack(place, scratch []byte, see func(offset int, piece []byt
 		see(0, place)
 		return bundle.Seal(place)
 	}
-	chunk, fault := bundle.Pack(raw, room, see)
+	// A node with no disk keeps its copies in memory, which matters more than the time.
+	effort := codec.Thorough
+	if saver.Sched.BurstHoldsJob() && !saver.Sched.Diskless {
+		effort = codec.Hasty
+	}
+	chunk, fault := bundle.PackWith(effort, raw, room, see)
 	if fault != nil {
 		saver.Log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", fault)
 	}

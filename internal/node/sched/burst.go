@@ -60,6 +60,9 @@ func (s *Scheduler) BurstWidth(bytes int64) int {
 	return s.Width(bytes)
 }
 
+// BurstHoldsJob reports whether a burst runs on cores that the ranks keep busy.
+func (s *Scheduler) BurstHoldsJob() bool { return s.bursting.Load() != nil && s.spinning.Load() }
+
 // Start queues work on so many bytes, which lie in a NUMA node. The work does not wait, and Start never blocks.
 func (s *Scheduler) Start(numaNode int, bytes int, work func()) {
 	b := &s.burst
