@@ -45,14 +45,22 @@ func (g *Gate) Prop() (end func()) {
 func (g *Gate) Wait(ctx context.Context) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	_ = g.opened.Await(ctx, &g.mu, func() bool { return g.holds == 0 || g.props > 0 })
+	_ = g.opened.Await(ctx, &g.mu, g.isOpen)
 }
+
+func (g *Gate) isOpen() bool { return g.holds == 0 || g.props > 0 }
 
 // wayPatience keeps what gives way moving. To stop it would leave the store idle on all nodes at once.
 const wayPatience = 100 * time.Millisecond
 
 // GiveWay is Wait, for a short time at most.
 func (g *Gate) GiveWay(ctx context.Context) {
+	g.mu.Lock()
+	open := g.isOpen()
+	g.mu.Unlock()
+	if open { // even a timer that is stopped wakes a thread, and between the beats
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, wayPatience)
 	defer cancel()
 	g.Wait(ctx)

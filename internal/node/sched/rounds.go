@@ -27,7 +27,7 @@ type Round struct {
 
 type rounds struct {
 	plan     func() (Round, error)
-	planning atomic.Bool
+	planning atomic.Pointer[time.Time] // since when
 
 	mu      sync.Mutex
 	round   Round
@@ -74,18 +74,17 @@ func (r *rounds) unfinished(ctx context.Context) error {
 // work returns when there is nothing to do before the beat whose limit it returns.
 func (r *rounds) work() (period time.Duration, err error) {
 	for {
-		for began := time.Now(); r.planning.Load() && time.Since(began) < planPatience; {
-		}
+		waited := r.awaitPlan()
 		var job func() error
 		r.mu.Lock()
-		switch period = r.round.Period; {
+		switch period = max(r.round.Period, min(waited, slowestTempo)); {
 		case r.ended:
 			period = 0
 		case len(r.round.Jobs) > 0:
 			job, r.round.Jobs = r.round.Jobs[0], r.round.Jobs[1:]
 		case r.running == 0 && time.Until(r.due) <= earliness:
 			job = r.next
-			r.planning.Store(true)
+			r.planning.Store(new(time.Now()))
 		}
 		if job == nil {
 			r.mu.Unlock()
@@ -103,8 +102,20 @@ func (r *rounds) work() (period time.Duration, err error) {
 	}
 }
 
+// awaitPlan returns for how long a plan has been in the making, or 0 if none is any more. One that waits for a disk must not keep all cores spinning.
+func (r *rounds) awaitPlan() time.Duration {
+	for {
+		began := r.planning.Load()
+		if began == nil {
+			return 0
+		} else if waited := time.Since(*began); waited > planPatience {
+			return waited
+		}
+	}
+}
+
 func (r *rounds) next() error {
-	defer r.planning.Store(false)
+	defer r.planning.Store(nil)
 	round, err := r.plan()
 	r.mu.Lock()
 	defer r.mu.Unlock()

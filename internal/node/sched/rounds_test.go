@@ -38,3 +38,11 @@ func TestRoundsThatAreCutShortFail(t *testing.T) {
 		return Round{Period: time.Second}, nil
 	}), context.Canceled)
 }
+
+func TestWorkersDoNotSpinWhileAPlanWaits(t *testing.T) {
+	r := &rounds{round: Round{Period: glance}, running: 1}
+	r.planning.Store(new(time.Now().Add(-time.Second)))
+	period, err := r.work()
+	assert.NoError(t, err)
+	assert.Equal(t, slowestTempo, period)
+}

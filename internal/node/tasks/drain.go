@@ -138,8 +138,12 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	handed := d.file.handed
 	round.Jobs = d.file.hand(hand)
 	d.allowance = max(0, d.allowance-float64(d.file.handed-handed))
+	fromDisk := d.onDisk()
+	if fromDisk != nil {
+		d.putBack()
+	}
 	round.Jobs = append(round.Jobs, d.fill(ctx, d.file.handed+next)...)
-	round.Jobs = append(round.Jobs, d.readAhead(next)...)
+	round.Jobs = append(round.Jobs, d.readAhead(fromDisk, next)...)
 	if round.Period = d.period; len(d.ahead) == 0 && d.file.end-d.file.handed <= next {
 		round.Period = sched.Beat(sched.Patience(min(d.period, lastBeat), d.began))
 	}
@@ -176,11 +180,31 @@ func (d *drain) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// readAhead lines up about so many bytes.
-func (d *drain) readAhead(bytes int64) (jobs []func() error) {
+// onDisk returns the file from which chunks should be read ahead, if there is one.
+func (d *drain) onDisk() *tier.Stored {
 	held := d.set.held
-	h := held.Get(d.x.ID)
-	fromDisk := h != nil && h.File != nil && !held.InBuffers(d.x) && held.Disk.Trouble() == nil && len(d.forsaken) == 0
+	if h := held.Get(d.x.ID); h != nil && h.File != nil && !held.InBuffers(d.x) && held.Disk.Trouble() == nil && len(d.forsaken) == 0 {
+		return h.File
+	}
+	return nil
+}
+
+// putBack takes those chunks out of the line that were to come from buffers, which the next checkpoint has now taken.
+// They would all be missed, and be read one by one between the beats.
+func (d *drain) putBack() {
+	var refs []bundle.Ref
+	d.ahead = slices.DeleteFunc(d.ahead, func(a *ahead) bool {
+		if a.reading == nil {
+			refs = append(refs, a.ref)
+		}
+		return a.reading == nil
+	})
+	d.todo = slices.Insert(d.todo, 0, refs...)
+}
+
+// readAhead lines up about so many bytes, and starts to read them if there is a file.
+func (d *drain) readAhead(file *tier.Stored, bytes int64) (jobs []func() error) {
+	held, fromDisk := d.set.held, file != nil
 	for _, a := range d.ahead {
 		bytes -= d.expected(a.ref)
 	}
@@ -190,7 +214,7 @@ func (d *drain) readAhead(bytes int64) (jobs []func() error) {
 			jobs = append(jobs, func() error {
 				room, release, err := held.Pool.Rooms.Take()
 				if err == nil {
-					a.reading, a.release = h.File.ReadAhead(a.ref, room), sync.OnceFunc(release)
+					a.reading, a.release = file.ReadAhead(a.ref, room), sync.OnceFunc(release)
 				}
 				return err
 			})
