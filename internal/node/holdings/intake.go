@@ -65,7 +65,9 @@ func (set *Set) NewIntake(id uint64) *Intake {
 	if set.Disk == nil {
 		return set.newIntake(id, errDiskless)
 	}
-	return set.newIntake(id, nil)
+	in := set.newIntake(id, nil)
+	in.file.Urgent = true
+	return in
 }
 
 func (set *Set) newIntake(id uint64, unsynced error) *Intake {

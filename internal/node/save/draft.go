@@ -135,6 +135,7 @@ func (d *Draft) Seal(run string, seq uint64, step int64) error {
 		counters = append(counters, d.captures[s.Rank].floats)
 	}
 	_, packed := d.sizes()
+	d.saver.Sched.Packed(x.Bytes(), packed)
 	d.bundle = &pb.Bundle{Id: x.ID, Root: root, Ranks: ranks.Spans(x.Ranks()), Bytes: x.Bytes(), PackedBytes: packed, Floats: floats.Report(counters)}
 	if x.Shard(0) != nil {
 		d.bundle.Versions = versions.In(x)

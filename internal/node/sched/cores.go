@@ -22,8 +22,8 @@ const (
 	surveyLife = time.Minute
 	// leastDemandSpan is the least time over which a rank's demand is measured.
 	leastDemandSpan = 500 * time.Millisecond
-	// A core has a worker of each crew, which keeps its share of GOMAXPROCS while it sleeps.
-	threadsPerCore = 4
+	// A core has a worker for each stream, each way, and for a drain and its own disk. One that waits for the core keeps its share of GOMAXPROCS.
+	threadsPerCore = 2*MarchStreams + 2
 	// shortSlice lets a thread that wakes take a core from a rank at once, and not at the next tick.
 	shortSlice = 100 * time.Microsecond
 )
@@ -55,6 +55,9 @@ func (seat *Seat) Compute() {
 	s := seat.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(s.computing) == 0 {
+		s.march.reset(time.Now())
+	}
 	if !s.computing[seat] {
 		s.computing[seat] = true
 		delete(s.waiting, seat)
@@ -116,6 +119,7 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 			current = next
 		}
 		hushed := current.seating == pb.Seating_RANKS_CORES && s.spinning.Load() && !waiting
+		s.crowded.Store(hushed)
 		s.threads.hush(hushed)
 		tick.Hush(hushed)
 		var again <-chan time.Time

@@ -74,12 +74,15 @@ func (w *Worker) Follow() bool {
 	return w.among != nil
 }
 
-// Sleep is Scheduler.Sleep.
+// Sleep is Scheduler.Sleep, for no less than the beat of a march.
 func (w *Worker) Sleep(ctx context.Context, limit time.Duration) bool {
 	// Asked for a thread's time, the kernel sees that its slice is over. Before the sleep, the rank would get the core just then.
 	defer w.account()
-	return w.crew.s.Sleep(ctx, limit)
+	return w.crew.s.Sleep(ctx, max(limit, w.crew.s.March()))
 }
+
+// KeepStep is Scheduler.KeepStep.
+func (w *Worker) KeepStep() { w.crew.s.KeepStep() }
 
 // account tells the meter of the work that has been spread.
 func (w *Worker) account() {

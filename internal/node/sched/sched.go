@@ -48,12 +48,14 @@ type Scheduler struct {
 	threads    threads
 	burst      burst
 	tempo      tempo
+	march      march
 	changed    chan struct{}
 
 	spread    atomic.Pointer[[]core] // of paced work; set while the node is full
 	bursting  atomic.Pointer[[]core] // set while bursts share the ranks' cores
 	usual     atomic.Pointer[place]  // which outlasts the ranks' waits
 	spinning  atomic.Bool            // the ranks keep their cores busy, even as they wait for each other
+	crowded   atomic.Bool            // they do so on every core, and none waits for the agent
 	homeCores atomic.Int64
 	homeSlice atomic.Int64
 
@@ -125,6 +127,7 @@ func (s *Scheduler) Each(count, width int, work func(i int) error) error {
 func (s *Scheduler) Called() {
 	s.threads.send(0)
 	s.tempo.forget()
+	s.march.begin(time.Now())
 	s.resurvey()
 	tick.Stir()
 }

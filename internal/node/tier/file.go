@@ -41,6 +41,8 @@ type File struct {
 	written atomic.Int64
 	// Yields keeps the file to the time that other files leave the disk.
 	Yields atomic.Bool
+	// Urgent is set before the first chunk of a file that is for no save, and so does not wait for a march.
+	Urgent bool
 
 	mu       sync.Mutex
 	places   map[bundle.Ref]bundle.Place
@@ -193,7 +195,7 @@ func (f *File) Add(ctx context.Context, ref bundle.Ref, chunk bundle.Sealed) err
 func (f *File) write(ctx context.Context, ref bundle.Ref, rooms int, get func() (chunk bundle.Sealed, release func(), err error)) error {
 	t := &f.disk.traffic
 	f.mu.Lock()
-	most := max(leastWrites, min(leastWrites+int(f.needed/writeBytes), max(oneCoreWrites, writesPerCore*f.disk.Sched.Width(f.needed))))
+	most := max(leastWrites, min(leastWrites+int(f.needed/writeBytes), max(oneCoreWrites, writesPerStream*f.disk.Sched.Streams(f.needed))))
 	f.mu.Unlock()
 	err := f.await(ctx, func() bool {
 		if f.admitted >= most || len(t.calls) >= diskFiles*most || f.Yields.Load() && t.behind(f) {

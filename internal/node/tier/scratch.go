@@ -11,6 +11,7 @@ import (
 
 	"halyard.example/kedge/internal/base/rlimit"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/sched"
 )
 
 // Scratch returns aligned memory outside the Go heap, and the function that frees it. An agent gets its own from Rooms.
@@ -142,7 +143,7 @@ func (p *Pool) StockRooms(state int64) {
 	rooms := p.Rooms
 	rooms.mu.Lock()
 	defer rooms.mu.Unlock()
-	usable := 32 + 4*runtime.NumCPU()
+	usable := 32 + writesPerStream*sched.MarchStreams*runtime.NumCPU() + 2*int(p.sched.Need(state).Window()/bundle.ChunkBytes)
 	if p.job.Diskless { // no room waits for a disk
 		usable = 2 * runtime.NumCPU()
 	}

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// The disk is given leastWrites chunks of a file at once, and one more for each writeBytes of the bundle, up to writesPerCore.
-	leastWrites   = 8
-	writeBytes    = 16 << 20
-	writesPerCore = 3
+	// The disk is given leastWrites chunks of a file at once, and one more for each writeBytes of the bundle, up to writesPerStream.
+	leastWrites     = 8
+	writeBytes      = 16 << 20
+	writesPerStream = 4
 	// oneCoreWrites keep a fast disk busy while the only core sends and receives.
 	oneCoreWrites = 32
 	// diskFiles is how many files' worth the disk is given in all, so one that hangs keeps little memory.
@@ -99,6 +99,9 @@ func (t *traffic) reap() {
 // On a full node, a file that yields to others leaves that to them, and wakes as seldom as they do.
 func (f *File) awaitDisk(ctx context.Context, done func() bool) error {
 	d, t := f.disk, &f.disk.traffic
+	if !f.Urgent {
+		d.Sched.KeepStep()
+	}
 	for {
 		t.mu.Lock()
 		if t.reap(); done() {
@@ -112,7 +115,10 @@ func (f *File) awaitDisk(ctx context.Context, done func() bool) error {
 			period = min(max(period, time.Since(t.calls[0].began)/2), longestDiskBeat)
 		}
 		t.mu.Unlock()
-		if !d.Sched.Sleep(ctx, sched.Patience(period, f.began)) {
+		if period = sched.Patience(period, f.began); !f.Urgent {
+			period = max(period, d.Sched.March())
+		}
+		if !d.Sched.Sleep(ctx, period) {
 			return context.Cause(ctx)
 		}
 	}

@@ -22,8 +22,6 @@ const (
 	batchBytes = mtls.RecordBytes
 	// unsentBytes may wait in a socket that wakes its writer.
 	unsentBytes = 1 << 20
-	// BeatBytes is what a socket is asked to hold from one beat to the next. It is the most that kernels give by default.
-	BeatBytes = 3 << 20
 )
 
 // timed is a socket that fails a read or write which makes no progress.
@@ -83,6 +81,7 @@ func (t *timed) Read(b []byte) (n int, err error) {
 	}()
 	for t.onBeat() {
 		t.setAside()
+		t.worker.KeepStep()
 		if n, err = t.readNow(b); !errors.Is(err, unix.EAGAIN) {
 			return n, err
 		}
@@ -115,8 +114,8 @@ func (t *timed) Read(b []byte) (n int, err error) {
 }
 
 func (t *timed) readNow(b []byte) (n int, err error) {
-	fresh := t.batch != BeatBytes
-	t.wakeAt(BeatBytes) // which also makes the buffer that large, with no privilege
+	fresh := t.batch != sched.StreamBytes
+	t.wakeAt(sched.StreamBytes) // which also makes the buffer that large, with no privilege
 	closed := t.control(func(fd uintptr) {
 		if fresh {
 			t.room, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT)
@@ -157,6 +156,7 @@ func (t *timed) transmit(bytes int, write func(fd, done int) (int, error)) error
 		onBeat := t.onBeat()
 		if onBeat {
 			t.setAside()
+			t.worker.KeepStep()
 			t.leaveUnsent(math.MaxInt32)
 			err = t.control(func(fd uintptr) { n, failed = write(int(fd), done) })
 		} else if err = t.takeBack(); err == nil {

@@ -10,6 +10,7 @@ import (
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/retention"
+	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/transfer"
 )
 
@@ -35,8 +36,8 @@ type Node struct {
 const (
 	chunkBytes  = bundle.ChunkBytes
 	recordBytes = mtls.RecordBytes
-	packetBytes = 64 << 10           // what the kernel takes in at once
-	socketBytes = transfer.BeatBytes // the most that a stream moves in one beat
+	packetBytes = 64 << 10          // what the kernel takes in at once
+	socketBytes = sched.StreamBytes // the most that a stream moves in one beat
 	saveBeat    = float64(transfer.LongestBeat) / float64(time.Second)
 	drainBeat   = 1.0
 	// State that compresses less than this is sent raw.

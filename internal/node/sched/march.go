@@ -1,0 +1,106 @@
+package sched
+
+import (
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/base/tick"
+)
+
+const (
+	// StreamBytes is what a socket is asked to hold from one beat to the next. It is the most that kernels give by default.
+	StreamBytes = 3 << 20
+	// MarchStreams is the streams that a push has for each core during a march.
+	MarchStreams = 2
+	// LongestMarchBeat is as long as those streams' sockets can keep a link busy.
+	LongestMarchBeat = time.Second / 4
+	// MarchOpen is how long after each beat a worker may go on. A usual core needs half of it to fill and empty its sockets.
+	MarchOpen = 16 * time.Millisecond
+	// longestMarch is about twice the time that a save may be planned to take.
+	longestMarch = 24 * time.Second
+	// A small save stays quick, since no beat is longer than its burst was, or else than a marchAgeShare of its age.
+	marchAgeShare = 4
+	// Even the smallest save waits for several beats, one after the other.
+	leastMarchBeats = 8
+)
+
+// march keeps a save to a few beats that every node shares, while the ranks spin on all cores.
+//
+// Each beat costs the job what the slowest of all its cores takes, and a quicker beat of one node costs as much as one of all.
+// So no worker has a say in the period. It follows from the time of the call and the size of the state, which are alike on all nodes.
+// Each beat also ends on time, so that a slow core takes more beats, and not a longer one.
+//
+// A march ends well before the next call is likely. What is left of the save then goes at the pace of its devices.
+// See journal/a-march.md.
+type march struct {
+	mu      sync.Mutex
+	called  time.Time // or when the ranks began to compute
+	lasts   time.Duration
+	longest time.Duration // of its beats
+	burst   time.Duration // from the call until all was packed
+}
+
+// reset says that the ranks have begun to compute.
+func (m *march) reset(now time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.called, m.lasts = now, 0
+}
+
+func (m *march) begin(now time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.called, m.lasts = now, min(longestMarch, now.Sub(m.called)/4*3)
+	m.longest, m.burst = min(LongestMarchBeat, m.lasts/2/leastMarchBeats), 0
+}
+
+// plan shortens the beats until so many streams can move the bytes in half of the march.
+func (m *march) plan(now time.Time, bytes int64, streams int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	beats := max(leastMarchBeats, bytes/int64(streams*StreamBytes))
+	m.longest, m.burst = min(LongestMarchBeat, m.lasts/2/time.Duration(beats)), now.Sub(m.called)
+}
+
+// beat returns the period, or 0 if the march is over.
+func (m *march) beat(now time.Time) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if age := now.Sub(m.called); age < m.lasts {
+		return Beat(min(m.longest, max(m.burst, age/marchAgeShare)))
+	}
+	return 0
+}
+
+// Packed says how many bytes the save has to move.
+func (s *Scheduler) Packed(state, packed int64) {
+	s.march.plan(time.Now(), packed, s.Streams(state))
+}
+
+// March returns the period that all work on bytes should keep to, or 0 if it may choose its own.
+func (s *Scheduler) March() time.Duration {
+	if !s.crowded.Load() {
+		return 0
+	}
+	return s.march.beat(time.Now())
+}
+
+// Streams is Width for the sockets of a push, and for the chunks that are on their way from there to a disk.
+func (s *Scheduler) Streams(bytes int64) int {
+	if s.March() == 0 {
+		return s.Width(bytes)
+	}
+	return min(Knob("STREAMS", MarchStreams)*s.Width(bytes), s.Need(bytes).Workers())
+}
+
+// KeepStep comes before each piece of a save's work. If the beat of a march has ended, it sleeps until the next.
+func (s *Scheduler) KeepStep() {
+	if period := s.March(); period > 0 {
+		if left := tick.Until(period); isOver(period, left) {
+			sleepInCredit(left)
+		}
+	}
+}
+
+// isOver reports whether a beat has ended, from the time that is left until the next. A worker may wake a little early.
+func isOver(period, left time.Duration) bool { return period-left > open && left > time.Millisecond }
