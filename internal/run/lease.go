@@ -7,7 +7,6 @@ import (
 
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/ledger"
-	"halyard.example/kedge/internal/launch/supervisor"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/run/reach"
 	"halyard.example/kedge/internal/store"
@@ -50,13 +49,10 @@ type leaseWatch struct {
 	since, probed time.Time
 }
 
-// still returns an observation's LeaseStill.
-func (w *leaseWatch) still(ctx context.Context, location string, o supervisor.Observation) time.Duration {
-	var now *pulse
-	if o.Status == nil {
-		now = readPulse(ctx, location, waits.PeekTimeout)
-	}
-	isStill := now != nil && w.last != nil && *now == *w.last && o.Asleep <= waits.OustWait
+// still looks once more, and returns for how long the store has shown that no leader renews its lease.
+func (w *leaseWatch) still(ctx context.Context, location string) time.Duration {
+	now := readPulse(ctx, location, waits.PeekTimeout)
+	isStill := now != nil && w.last != nil && *now == *w.last
 	if isStill && time.Since(w.probed) > waits.ProbeLeaseEvery {
 		isStill, w.probed = takesRenewals(ctx, location, waits.AskTimeout), time.Now()
 	}

@@ -35,7 +35,7 @@ func cutOffMember(t *testing.T) {
 	require.NoError(t, err)
 
 	var beats uint64 // during each probe, which no node answers
-	r := reserve{site: &site{Config: &Config{Store: dir, member: &membership{member, st}}}, size: 1, probe: func(_, _ []string) ([]tethered, error) {
+	r := reserve{site: &site{Config: &Config{Store: dir}, member: &membership{member, st}}, size: 1, probe: func(_, _ []string) ([]tethered, error) {
 		lease.Beat += beats
 		return nil, ledger.Renew(ctx, st, entry, lease)
 	}}

@@ -33,7 +33,7 @@ var shapeVariables = regexp.MustCompile(`^(SLURM_(NTASKS|NPROCS|CPUS_PER|THREADS
 // SubmitKeepers puts the small job in the queue, and returns its ID. It has this process's variables and directory, as the agents here do.
 func (c *Chain) SubmitKeepers(ctx context.Context, p Patience, job KeeperJob) (id string, err error) {
 	if c.own.Request.Options == nil {
-		if err := c.own.Request.askOptions(ctx, p, c.script); err != nil {
+		if err := c.own.Request.askOptions(ctx, p, c.script, c.self.first.exclusive); err != nil {
 			return "", err
 		}
 	}

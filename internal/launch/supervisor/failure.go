@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )
@@ -22,7 +23,8 @@ const nodeFailureFactor = 10
 // retreat is how far crash loops have driven the job back.
 type retreat struct {
 	times    int
-	from, to int64 // steps: the furthest that it had got, and the last that it went back to
+	from, to int64  // steps: the furthest that it had got, and the last that it went back to
+	target   uint64 // the checkpoint of that step
 }
 
 func (s *supervisor) seekBlame(e Exit) {
@@ -92,7 +94,7 @@ func (s *supervisor) replaced() {
 		s.fail("its run was ended by a command, another run or a restart of the cluster, and could save nothing more", false)
 		return
 	}
-	s.out.Result = &Result{Outcome: GaveUp, Launches: s.launches, Ousted: true,
+	s.out.Result = &Result{Outcome: GaveUp, Launches: s.launches, Place: ending.Ousted,
 		Reason: fmt.Sprintf("another `kedge run` has taken over this store as %s; give each job a store of its own", s.Status.Run.Id)}
 }
 
@@ -192,7 +194,7 @@ func (s *supervisor) fail(cause string, crash bool) {
 	if node != "" && hadSpares && worthAnother {
 		s.court.EvictStranded()
 		s.court.announce()
-		s.end(Result{Outcome: Stopped, Starved: true, Requeue: true, Reason: fmt.Sprintf("%s, beginning on %s, for which no spare is left", loop, node)})
+		s.end(stoppedBy(ending.Nodes, "%s, beginning on %s, for which no spare is left", loop, node))
 		return
 	} else if node != "" && hadSpares {
 		cause += fmt.Sprintf(". The failures began on %s, which no spare could replace", node)
@@ -246,6 +248,7 @@ func (s *supervisor) fallBack(loop string) bool {
 	}
 	s.say("rollback", "%s; going back to %s, and pinning the newer ones", loop, facts.Describe(to))
 	s.retreat.times, s.retreat.to, s.crashes, s.failures, s.repeats = s.retreat.times+1, to.Step, 0, 0, 0
+	s.retreat.target = to.Id
 	s.out.Rollback = &pb.Command{Verb: pb.Command_ROLLBACK, Id: to.Id, PinNewer: true}
 	s.memos.cut()
 	s.enter(retreating)
@@ -272,6 +275,13 @@ func lastBlowUp(c *pb.CheckpointInfo) (id uint64) {
 
 func (s *supervisor) awaitRollback() {
 	switch {
+	case s.RolledBack != nil && s.RolledBack.Failure != "" && s.Status != nil &&
+		facts.WayBack(s.Status, func(c *pb.CheckpointInfo) bool { return c.Id == s.retreat.target }) == nil:
+		// The rollback has found the damage, and costs no try.
+		damaged := fmt.Sprintf("checkpoint %d (step %d) is not whole", s.retreat.target, s.retreat.to)
+		if s.retreat.times--; !s.fallBack(damaged) {
+			s.end(Result{Outcome: GaveUp, Reason: "the job keeps failing, and cannot go back: " + damaged + ", and nor is any earlier one"})
+		}
 	case s.RolledBack != nil && s.RolledBack.Failure != "":
 		s.end(Result{Outcome: GaveUp, Reason: "the job keeps failing, and so did the rollback: " + s.RolledBack.Failure})
 	case s.RolledBack != nil || s.stop.reason != "":

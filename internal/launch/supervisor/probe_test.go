@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
@@ -30,5 +31,5 @@ func TestAJobStopsIfSlurmNeverStartsAStepAgain(t *testing.T) {
 	w.crash()
 	w.pass(2 * nodeWait)
 	w.wantEnd(Stopped, "Slurm to start a step")
-	require.False(t, w.outcome.Requeue, "it has saved nothing")
+	require.Equal(t, ending.Outage, w.outcome.Cause, "so its allocations are spaced out, and bounded")
 }

@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/control/health"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/blame"
+	"halyard.example/kedge/internal/launch/ending"
 	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )
@@ -214,7 +215,7 @@ func (s *supervisor) supervise() {
 		s.check(run)
 	case s.LeaseStill > max(s.NodeWait, waits.StillLimit): // a launcher may wait for dead nodes for ever
 		s.out.Kill = true
-		s.end(Result{Outcome: Stopped, Starved: true, Requeue: true, Reason: fmt.Sprintf("waited %v for the cluster to answer", s.LeaseStill.Round(time.Second))})
+		s.end(stoppedBy(ending.Nodes, "waited %v for the cluster to answer", s.LeaseStill.Round(time.Second)))
 	}
 }
 
@@ -269,6 +270,9 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if hang := s.court.hang(&s.pulse, run); hang != "" && s.pulse.left && s.pulse.toTheEnd && !run.GetFailed() {
 		s.out.Kill = true // a relaunch would write its last output twice
 		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("every rank has closed Kedge, but %s was ended, as it had not exited %v later (--hang-after); look at the job's output", s.Program, s.HangAfter)})
+	} else if down := s.layout.down(s.Status); hang != "" && len(down) > 0 { // a job that hangs cannot wait for a node, and is not to blame
+		s.out.Kill, s.layout.occupied = true, false
+		s.fail(describeLoss(down), false)
 	} else if hang != "" {
 		if s.out.Kill = !s.pulse.died.IsZero() || !s.court.examinesHang(hang); s.out.Kill { // a dead rank is evidence enough
 			s.fail(hang, true)
@@ -315,9 +319,11 @@ func (s *supervisor) place() {
 	case missing == "":
 		s.launch()
 	case waited > limit && !s.silence.isUnder(min(limit, waits.SettleWait)):
-		starved := s.probe.failure == "" || len(s.layout.down(s.Status)) > 0 // a probe may fail in every allocation
-		starved = starved && (!s.awaitsStore || len(s.layout.down(s.Status)) > 0)
-		s.end(Result{Outcome: Stopped, Starved: starved, Requeue: s.launches > 0 || len(s.Removed) > 0, Reason: fmt.Sprintf("waited %v for %s", limit, missing)})
+		cause := ending.Nodes
+		if (s.probe.failure != "" || s.awaitsStore) && len(s.layout.down(s.Status)) == 0 {
+			cause = ending.Outage
+		}
+		s.end(stoppedBy(cause, "waited %v for %s", limit, missing))
 	case missing != s.waitingFor && s.Now.Sub(s.since) > waits.QuietWait:
 		s.waitingFor = missing
 		if s.Silence != nil {
