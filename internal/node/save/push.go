@@ -62,10 +62,10 @@ func (s *sender) next(numaNode int) (_ transfer.Outgoing, more bool) {
 	return s.queue.Take(numaNode), true
 }
 
-// wanted returns how many streams the push should have. A full node has one for each core, since its job waits for the core with the most work.
+// wanted returns how many streams the push should have. A full node has as many on each core, since its job waits for the core with the most work.
 func (s *sender) wanted() int {
 	on, state := s.saver.Sched, s.admitted.Load()
-	usual := max(leastStreams, on.Width(state))
+	usual := max(leastStreams, on.Streams(state))
 	if on.Full() {
 		return usual
 	}

@@ -52,7 +52,7 @@ func (rp *replication) run(end func()) {
 		select {
 		case <-changed:
 		case <-news:
-		case <-tick.After(sched.Beat(next)):
+		case <-tick.After(sched.Beat(max(next, saver.Sched.March()))):
 		}
 		saver.Lock()
 	}
@@ -73,7 +73,7 @@ func (d *Draft) view() hedging.View {
 		Now: time.Now(), Node: saver.Name, Home: saver.Orders.Home, Partners: saver.Orders.Partners, Neighbors: saver.Orders.Neighbors, Copies: int(saver.Copies()),
 		Saved: at.Saved(), Skipped: at.Skipped() || saver.Life.Err() != nil, Required: at.Required(),
 		Sealed: d.Sealed(), Held: saver.held.Has(d.ID()), Written: d.own.Written(),
-		Squeezed: saver.held.Pool.Squeezed(),
+		Squeezed: saver.held.Pool.Squeezed(), Beat: saver.Sched.March(),
 	}
 	raw, stored := d.sizes()
 	v.Ready, v.Total = stored, d.expected(raw, stored)
