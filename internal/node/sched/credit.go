@@ -22,7 +22,7 @@ func sleepInCredit(d time.Duration) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var usual unix.SchedAttr
-	if d >= leastCreditSleep && !longSlices && !noCredit {
+	if d >= leastCreditSleep && !longSlices {
 		_, _, _ = unix.RawSyscall6(unix.SYS_SCHED_GETATTR, 0, uintptr(unsafe.Pointer(&usual)), unix.SizeofSchedAttr, 0, 0, 0)
 	}
 	// Linux tells a slice from 6.12 on. Older schedulers favour a thread that has slept, or were not tried.

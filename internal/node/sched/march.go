@@ -33,40 +33,50 @@ const (
 // A march ends well before the next call is likely. What is left of the save then goes at the pace of its devices.
 // See journal/a-march.md.
 type march struct {
-	mu      sync.Mutex
-	called  time.Time // or when the ranks began to compute
-	lasts   time.Duration
-	longest time.Duration // of its beats
-	burst   time.Duration // from the call until all was packed
+	mu       sync.Mutex
+	called   time.Time     // or when the ranks began to compute
+	interval time.Duration // before that call
+	longest  time.Duration // of its beats
+	burst    time.Duration // from the call until all was packed
+}
+
+func marchLasts(interval time.Duration) time.Duration { return min(longestMarch, interval/4*3) }
+
+// MarchBeats returns how many beats so many streams need for a state. Each fills its socket, or hands the disk three chunks, however small.
+func MarchBeats(state, packed int64, streams int) int64 {
+	return max(leastMarchBeats, max(packed, state/2)/int64(streams*StreamBytes))
+}
+
+// MarchBeat returns the longest period with which so many beats fit into half of a march.
+func MarchBeat(interval time.Duration, beats int64) time.Duration {
+	return Beat(min(LongestMarchBeat, marchLasts(interval)/2/time.Duration(beats)))
 }
 
 // reset says that the ranks have begun to compute.
 func (m *march) reset(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.called, m.lasts = now, 0
+	m.called, m.interval = now, 0
 }
 
 func (m *march) begin(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.called, m.lasts = now, min(longestMarch, now.Sub(m.called)/4*3)
-	m.longest, m.burst = min(LongestMarchBeat, m.lasts/2/leastMarchBeats), 0
+	m.called, m.interval = now, now.Sub(m.called)
+	m.longest, m.burst = MarchBeat(m.interval, leastMarchBeats), 0
 }
 
-// plan shortens the beats until so many streams can move the bytes in half of the march.
-func (m *march) plan(now time.Time, bytes int64, streams int) {
+func (m *march) plan(now time.Time, beats int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	beats := max(leastMarchBeats, bytes/int64(streams*StreamBytes))
-	m.longest, m.burst = min(LongestMarchBeat, m.lasts/2/time.Duration(beats)), now.Sub(m.called)
+	m.longest, m.burst = MarchBeat(m.interval, beats), now.Sub(m.called)
 }
 
 // beat returns the period, or 0 if the march is over.
 func (m *march) beat(now time.Time) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if age := now.Sub(m.called); age < m.lasts {
+	if age := now.Sub(m.called); age < marchLasts(m.interval) {
 		return Beat(min(m.longest, max(m.burst, age/marchAgeShare)))
 	}
 	return 0
@@ -74,7 +84,7 @@ func (m *march) beat(now time.Time) time.Duration {
 
 // Packed says how many bytes the save has to move.
 func (s *Scheduler) Packed(state, packed int64) {
-	s.march.plan(time.Now(), packed, s.Streams(state))
+	s.march.plan(time.Now(), MarchBeats(state, packed, s.Streams(state)))
 }
 
 // March returns the period that all work on bytes should keep to, or 0 if it may choose its own.
@@ -90,7 +100,7 @@ func (s *Scheduler) Streams(bytes int64) int {
 	if s.March() == 0 {
 		return s.Width(bytes)
 	}
-	return min(Knob("STREAMS", MarchStreams)*s.Width(bytes), s.Need(bytes).Workers())
+	return min(MarchStreams*s.Width(bytes), s.Need(bytes).Workers())
 }
 
 // KeepStep comes before each piece of a save's work. If the beat of a march has ended, it sleeps until the next.
@@ -103,4 +113,4 @@ func (s *Scheduler) KeepStep() {
 }
 
 // isOver reports whether a beat has ended, from the time that is left until the next. A worker may wake a little early.
-func isOver(period, left time.Duration) bool { return period-left > open && left > time.Millisecond }
+func isOver(period, left time.Duration) bool { return period-left > MarchOpen && left > time.Millisecond }

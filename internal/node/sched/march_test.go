@@ -29,9 +29,13 @@ func TestAMarchFitsTheSaveAndTheInterval(t *testing.T) {
 		m.reset(called.Add(-c.interval))
 		require.Zero(t, m.beat(called), name)
 		m.begin(called)
-		m.plan(called.Add(c.burst), c.bytes, streams)
+		m.plan(called.Add(c.burst), MarchBeats(2*c.bytes, c.bytes, streams))
 		require.Equal(t, c.beat, m.beat(called.Add(c.age)), name)
 	}
+}
+
+func TestASparseStateNeedsAsManyBeatsForItsChunks(t *testing.T) {
+	require.Equal(t, MarchBeats(20e9, 10e9, 14), MarchBeats(20e9, 10e6, 14))
 }
 
 // marching returns the scheduler of a full node, a second after a call.

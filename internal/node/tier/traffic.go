@@ -159,10 +159,18 @@ func (d *Disk) Gauge() (crawls func() bool) {
 	return func() bool {
 		if took := time.Since(since); took >= DiskPatience {
 			written := d.Written()
-			since, before, slow = time.Now(), written, float64(written-before) < slowestDisk*took.Seconds()
+			since, before, slow = time.Now(), written, float64(written-before) < slowestDisk*took.Seconds() && !d.keepsUp()
 		}
 		return slow
 	}
+}
+
+// keepsUp reports whether the disk ends its writes from one beat of a march to the next. It then gets too few small ones to show its rate.
+func (d *Disk) keepsUp() bool {
+	t, beat := &d.traffic, d.Sched.March()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.latency < 2*beat && (len(t.calls) == 0 || time.Since(t.calls[0].began) < 2*beat)
 }
 
 // Trouble says why the disk is not to be relied on: it has stalled or failed, and has not synced a bundle in good time since.

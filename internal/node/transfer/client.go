@@ -16,10 +16,11 @@ import (
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/base/sizing"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/sched"
 )
 
-// maxIdle bounds the connections kept for reuse, over all peers: one for each core, to each of two partners.
-var maxIdle = max(32, 2*runtime.NumCPU())
+// maxIdle bounds the connections kept for reuse, over all peers: a march's for each core, to each of two partners.
+var maxIdle = max(32, 2*sched.MarchStreams*runtime.NumCPU())
 
 // maxCalls retires a connection long before its keys have encrypted as much as is safe.
 const maxCalls = 1 << 15
