@@ -113,4 +113,6 @@ func (s *Scheduler) KeepStep() {
 }
 
 // isOver reports whether a beat has ended, from the time that is left until the next. A worker may wake a little early.
-func isOver(period, left time.Duration) bool { return period-left > MarchOpen && left > time.Millisecond }
+func isOver(period, left time.Duration) bool {
+	return period-left > MarchOpen && left > time.Millisecond
+}
