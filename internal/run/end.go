@@ -26,9 +26,11 @@ import (
 
 // ender ends a run. It may do so twice: as Slurm ends the allocation, and after the last drain.
 type ender struct {
-	r    *runner
-	mu   sync.Mutex
-	told string // the event
+	r     *runner
+	life  context.Context // of the whole run
+	ended bool
+	mu    sync.Mutex
+	told  string // the event
 }
 
 // Refuse ends a `kedge run` that cannot even be described to Run.
@@ -93,6 +95,7 @@ func (e *ender) endAtTerm(ctx context.Context, result Result) {
 	if result.Outcome == Finished || ctx.Err() != nil { // it is about to end by itself
 		return
 	}
+	ctx = e.life // the end of the drain must not cut a question short, and so change its answer
 	e.lookForHalt(ctx, result)
 	f := r.facts(result, nil)
 	if f.Hindered = f.Hindered || pending; result.Keepers == "" && !r.SameNodes {
@@ -107,14 +110,21 @@ func (e *ender) hasTerm() bool {
 
 // job is Plain for a member that has not joined its ensemble, whose requeue would cut the others short.
 func (r *runner) job() ending.Job {
+	if kindOf(&r.Config) == ending.Requeue && r.Ensemble.Place != "" && (r.member == nil || r.member.Ticket() == 0) {
+		return ending.Plain
+	}
+	return kindOf(&r.Config)
+}
+
+func kindOf(c *Config) ending.Job {
 	switch {
-	case r.AsKeepers:
+	case c.AsKeepers:
 		return ending.Keepers
-	case r.isErrand() || len(r.Command) == 0:
+	case c.isErrand() || len(c.Command) == 0:
 		return ending.Errand
-	case r.Chain:
+	case c.Chain:
 		return ending.Chain
-	case r.Requeue && (r.Ensemble.Place == "" || r.member != nil && r.member.Ticket() != 0):
+	case c.Requeue:
 		return ending.Requeue
 	}
 	return ending.Plain
@@ -136,6 +146,10 @@ func (e *ender) settle(ctx context.Context, result Result, f ending.Facts, isLas
 	r := e.r
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.ended {
+		return result, f.Err
+	}
+	e.ended = isLast
 	var asked time.Time
 	f.Standing, asked = e.standing(ctx, r.emit)
 	if f.GotNowhere() {
