@@ -159,7 +159,7 @@ simulation=TestHandOvers
 plant donors-count control/coordinator/copies/copies.go 's/if !c.cat.HasDonors() && .*{/if true {/'
 plant donors-take-copies control/coordinator/fleet/fleet.go 's/n.Live() && n.CopiesCount()/n.Live()/'
 plant successors-are-members control/coordinator/handover/lobby.go 's/case allocation == h.cat.Stored.Allocation,/& first.Successor,/'
-plant released-unrecorded control/coordinator/handover/donors.go 's/if h.atStake(k) && h.unsettled/if false \&\& h.unsettled/'
+plant released-unrecorded control/coordinator/leave/leave.go 's/if j.AtStake(k) && /if false \&\& /'
 plant released-before-resuming control/coordinator/handover/donors.go 's/if h.mayGoBack() || /if /'
 plant released-while-away control/coordinator/handover/donors.go 's/return lastHope \* h.term.RestoreWait(), true/return h.term.RestoreWait(), true/' TestDonorsThatAreAwayWithTheOnlyCopiesGetTwentyWaits
 plant released-ahead-of-log control/coordinator/handover/lobby.go 's/if h.cat.Stored.Handover == nil {/if true {/'
@@ -169,7 +169,7 @@ plant nodes-confirm-beside-donors control/catalog/handover.go 's/ && stored.Hand
 simulation=TestSmallJobs
 plant keepers-await-a-resume control/coordinator/handover/donors.go 's/settled = h.attended/_ = h.attended/'
 plant keepers-unattended control/coordinator/handover/donors.go 's/settled = h.attended/settled = true/'
-plant unfit-keepers-accepted control/coordinator/handover/standby.go 's/len(keepers), h.misfit(keepers)/len(keepers), ""/'
+plant unfit-keepers-accepted control/coordinator/handover/standby.go 's/= nil, b.trial.unfit, true/= nil, "", true/'
 plant keepers-claim-unasked control/epoch/role.go 's/, w.role == heir && w.Hello.Keeper:/:/' TestKeepersNeverClaimAJobThatTheyWereNotGiven
 plant halt-after-last-look control/coordinator/commands/halt.go 's/if d.requeuer != "" {/if false {/' TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes
 plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//' TestASuccessorClaimsOnlyOnceTheOldVotersAreDead
@@ -185,7 +185,7 @@ simulation=TestShrinking
 plant leavers-count control/coordinator/copies/copies.go 's/ && len(c.fleet.Keepers.Leavers()) == 0//'
 plant shrunk-with-voters-outside control/coordinator/keepers/shrink.go 's/ || !ke.fleet.Named(v.Name).Keeper()//'
 plant shrunk-ahead-of-log control/coordinator/keepers/shrink.go 's/ && ke.cat.Flushed(ke.cat.Keepers.Released)//'
-plant kept-left-behind control/coordinator/keepers/keepers.go 's/slices.Concat(bound, others, /slices.Concat(bound, others[:0], /'
+plant kept-left-behind control/coordinator/leave/leave.go 's/if j.AtStake(k) && /&(k.Record.Id == j.cat.LastId || j.collector.BoundForStore(k.Record.Id)) \&\& /'
 plant keepers-lopsided control/placement/shelve.go 's/2\*inZone/0*inZone/'
 plant keepers-in-one-row control/coordinator/roles/zones.go 's/return ro.cat.Keepers.Zones, true/return nil, true/'
 
