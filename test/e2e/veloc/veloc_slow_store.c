@@ -1,4 +1,4 @@
-/* VeloC processes without MPI. The library's limits on its waits are minutes to an hour, so this program's own poll and kedge_wait cut them to seconds.
+/* VeloC processes without MPI. The library's limits on its waits are minutes to an hour, so this program stands in for three of its calls, and cuts them to seconds.
  *
  *   veloc_slow_store save VERSION...     takes those versions, and waits for each to be saved
  *   veloc_slow_store reject              rejects the newest version, and restarts from the one before */
@@ -13,9 +13,20 @@
 
 #include "veloc.h"
 
+static _Thread_local int paused;
+
 int poll(struct pollfd *fds, nfds_t count, int ms) {
   int (*real)(struct pollfd *, nfds_t, int) = dlsym(RTLD_NEXT, "poll");
-  return real(fds, count, count ? ms : 0);
+  paused |= !count;
+  return real(fds, count, count || !ms ? ms : 2);
+}
+
+/* Once it has paused, a process asks for the list in only one round of a hundred, and finds none in the others. Each would take longer than the pause. */
+int kedge_list_kept(void *k, void **kept, size_t *count) {
+  static int rounds;
+  int (*real)(void *, void **, size_t *) = dlsym(RTLD_NEXT, "kedge_list_kept");
+  if (paused && ++rounds % 100) return paused = 0, *kept = NULL, *count = 0, 0;
+  return paused = 0, real(k, kept, count);
 }
 
 int kedge_wait(void *k, int level, double seconds, void *info) {
