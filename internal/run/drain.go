@@ -181,6 +181,7 @@ func (r *runner) watchDrain(ctx context.Context) error {
 		if r.agentsEnded(status) {
 			return errAgentsEnded
 		}
+		r.stall.Follow(status, time.Now())
 		r.shrinker.consider(status)
 		r.site.agents.revive(status, time.Now())
 		d := status.GetDrain()

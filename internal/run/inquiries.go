@@ -139,6 +139,14 @@ func (q *inquiries) leaseStill(ctx context.Context, o supervisor.Observation) ti
 	return still
 }
 
+// loaded returns an observation's Loaded.
+func (q *inquiries) loaded() uint64 {
+	if q.pulses == nil {
+		return 0
+	}
+	return q.pulses.loaded.Load()
+}
+
 // sleepWatch measures for how long this process could not run, as when Slurm has suspended the job. It has a timer of its own, so a slow call is no sleep.
 type sleepWatch struct {
 	mu    sync.Mutex

@@ -117,6 +117,7 @@ func concludeKeeping(ctx context.Context, r *runner, s supervisor.Supervisor, re
 	for began := time.Now(); r.last.GetHandover().GetNodes() > 0 && time.Since(began) < waits.JoinWait && rpc.Sleep(ctx, waits.PollEvery); {
 		_, _ = r.status(ctx) // an answer replaces r.last
 	}
+	readBack(ctx, r)
 	result.Outcome, result.Durable = Finished, durable
 	return result, nil
 }

@@ -3,9 +3,11 @@ package run
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/launch/waits"
 	"halyard.example/kedge/internal/run/reach"
@@ -47,11 +49,16 @@ var probeNonce = rand.Uint64()
 type leaseWatch struct {
 	last          *pulse
 	since, probed time.Time
+
+	loaded atomic.Uint64 // the most beats of an agent that was reading the manifests, which it does before any term
 }
 
 // still looks once more, and returns for how long the store has shown that no leader renews its lease.
 func (w *leaseWatch) still(ctx context.Context, location string) time.Duration {
-	now := readPulse(ctx, location, waits.PeekTimeout)
+	now := readPulse(ctx, location, timing.StoreRead)
+	if now != nil && now.term == 0 {
+		w.loaded.Store(max(w.loaded.Load(), now.beat))
+	}
 	isStill := now != nil && w.last != nil && *now == *w.last
 	if isStill && time.Since(w.probed) > waits.ProbeLeaseEvery {
 		isStill, w.probed = takesRenewals(ctx, location, waits.AskTimeout), time.Now()

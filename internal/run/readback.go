@@ -15,7 +15,7 @@ import (
 )
 
 // readBack has the pins and the rule's checkpoints read back, and mended, while diskless agents still have copies of them.
-// It follows the last drain, and gives way to a signal and to the deadline, since all is durable by then.
+// It follows the last drain, and gives way to a signal, the deadline and the next allocation, since all is durable by then.
 func readBack(ctx context.Context, r *runner) {
 	diskless := func(n *pb.NodeStatus) bool { return n.Up && n.Hello.GetDiskless() }
 	if r.site.agents == nil || !slices.ContainsFunc(r.last.GetNodes(), diskless) || !facts.HeldBy(r.last, r.site.allocation) {
@@ -48,6 +48,8 @@ func watchReadBack(ctx context.Context, r *runner) error {
 		switch headway.Update(time.Now(), status); {
 		case len(r.signalsSoFar()) > 0:
 			return errors.New("a signal has come")
+		case slices.ContainsFunc(status.GetSuccessors(), func(next *pb.Successor) bool { return !next.Keepers }):
+			return errors.New("the next allocation waits")
 		case !deadline.IsZero() && (time.Until(deadline) <= margin || deadline.Sub(began)-margin < takes):
 			return errors.New("the deadline leaves no time for that")
 		case headway.Still(time.Now(), began) > min(r.NodeWait, waits.StillLimit):

@@ -161,6 +161,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		}
 		r.guest = away
 		o.HeirsFate, o.LeaseStill = asking.heirsFate(ctx, s.History(), o.Status), asking.leaseStill(ctx, o)
+		o.Loaded = asking.loaded()
 		o.Now, o.AllocationEnd, o.NextStart = time.Now(), r.allocationEnd(), expectedStart(r)
 		away = away || facts.Donates(o.Status, r.site.shape.Allocation)
 		if len(o.Signals) > 0 && r.site.agents.gone() && o.Status == nil && !away {
@@ -204,6 +205,7 @@ func (r *runner) supervise(ctx context.Context, s supervisor.Supervisor) (Result
 		r.poster.noteRhythm(rhythmsCommand(&r.Config), s.History().Rhythm)
 		r.nodes = len(r.site.hosts()) - len(o.Removed)
 		r.site.heard.Store(s.History().Last)
+		r.stall.Follow(o.Status, o.Now)
 		if newest := facts.Newest(o.Status); newest != nil {
 			r.stall.Saved(newest.Id, newest.Step, time.Duration(o.Status.IntervalMs)*time.Millisecond, o.Now)
 		}

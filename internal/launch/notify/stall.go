@@ -8,6 +8,8 @@ import (
 
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/facts"
 	"halyard.example/kedge/internal/launch/waits"
 )
 
@@ -24,6 +26,9 @@ type Stall struct {
 	told   bool
 	alarms int
 	lastly string // that the log has said
+
+	headway  facts.Headway
+	followed time.Time
 }
 
 // WatchSaves sends Stalled until ctx ends.
@@ -57,6 +62,21 @@ func (s *Stall) Saved(id uint64, step int64, interval time.Duration, now time.Ti
 		s.usual, s.alarms = max(s.usual, now.Sub(s.since)), 0
 	}
 	s.id, s.step, s.since, s.told = id, &step, now, false
+}
+
+// Follow leaves out the time in which the job waits for a restore or a last drain that gets on, unless the user has set the limit.
+func (s *Stall) Follow(status *pb.Status, now time.Time) {
+	if s == nil || s.after != 0 || status == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.headway.Update(now, status)
+	awaited := status.Run.GetRestoring() != nil || status.Run.GetConnected() == 0 || status.Run.GetStop()
+	if awaited && !s.followed.IsZero() && s.headway.Still(now, time.Time{}) < waits.StillLimit {
+		s.since = s.since.Add(min(now.Sub(s.followed), now.Sub(s.since), waits.StillLimit))
+	}
+	s.followed = now
 }
 
 // Said takes a line of the log, which may be the cause.

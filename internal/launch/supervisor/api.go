@@ -99,6 +99,8 @@ type Observation struct {
 	Asleep time.Duration
 	// LeaseStill is for how long no leader has answered, while the store has shown that none renews its lease.
 	LeaseStill time.Duration
+	// Loaded rises meanwhile, as the agent that has claimed the store reads the kept checkpoints' manifests.
+	Loaded uint64
 	// RanksMustStay keeps a spare from moving other nodes' ranks for the sake of shape.ordered.
 	RanksMustStay bool
 	// Removed are the nodes that the scheduler has taken out of the job.

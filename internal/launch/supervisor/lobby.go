@@ -66,7 +66,8 @@ type Lobby struct {
 	stoodBy                 bool      // these are keepers, and have been accepted
 	refused                 time.Time // or since when they have been refused
 	joined, asked, orphaned time.Time
-	hopeful                 time.Time // the last sign that the job is on its way
+	headway                 facts.Headway // of the allocation that has the job
+	hopeful                 time.Time     // the last sign that the job is on its way
 }
 
 // NewLobby takes the allocation that has the job, if that is known, and whether it has submitted this one.
@@ -170,7 +171,8 @@ func (l *Lobby) ask(g Glimpse) (e Entry) {
 		return l.stop(st, ending.Halt, HaltReason)
 	}
 	// It waits for its job's last checkpoint, or is in its last drain.
-	if connected := st.Run.GetConnected() > 0; connected && st.Run.Stop || !connected && st.Drain.GetId() != 0 && st.Drain.StillMs < waits.StillLimit.Milliseconds() {
+	l.headway.Update(g.Now, st)
+	if connected := st.Run.GetConnected() > 0; connected && st.Run.Stop || !connected && l.headway.Still(g.Now, time.Time{}) < waits.StillLimit {
 		l.hopeful = g.Now
 	}
 	up := len(facts.Waiting(st, l.shape.Allocation))

@@ -73,6 +73,7 @@ type supervisor struct {
 	forgone           forgone
 	waitingFor        string // as last reported
 	ownRun            string // the last of this launch that the leader has shown
+	mostLoaded        uint64 // a claim that begins again makes no progress by that
 	headway           facts.Headway
 
 	Observation
@@ -304,6 +305,9 @@ func (s *supervisor) place() {
 	} else if s.stop.reason != "" {
 		s.end(s.stop.result())
 		return
+	}
+	if s.Loaded > s.mostLoaded {
+		s.mostLoaded, s.since = s.Loaded, s.Now
 	}
 	missing := "the cluster to answer"
 	if s.Status != nil {
