@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -93,7 +92,7 @@ func (r *Reader) CheckStore(ctx context.Context, key string) error {
 		done, err := read(look)
 		switch why := look.answers[theStore]; {
 		case done || err != nil || why == nil || answered(why) || errors.Is(why, errNotGranted):
-		case r.tiers.Total() > got || (!held || vfs.Classify(why) != vfs.Damaged) && !r.storeAnswers(ctx):
+		case r.tiers.Total() > got || !r.storeAnswers(ctx):
 			unread, got = 0, r.tiers.Total()
 		default:
 			if unread++; held && unread >= unreadTries {
