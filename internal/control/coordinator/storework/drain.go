@@ -56,6 +56,7 @@ type Work struct {
 	manifesting []uint64 // the checkpoints whose manifests are being written
 	ordered     uint64   // the checkpoint that order is for
 	order       []int
+	left        bool   // the last drain was given up for its room
 	servedWait  bool   // somebody waited for the last drain that began
 	lastServed  uint64 // the newest checkpoint whose drain somebody waited for
 	wishes      []Wish // as of this step
@@ -134,11 +135,15 @@ func (w *Work) StepDrain(wishes []Wish, sweepsBehind bool) {
 		if k == nil || sweepsBehind && !w.hurried(urgent) {
 			return
 		}
+		// Another would be left too, after it had slowed the read-back that is going to free the room.
+		if w.left && w.tasks.ReadBackGetsOn() && k.Saved() && urgent == nil && !w.hurried(nil) && !w.MustDrain(k.Record.Id) && !w.cat.HasDonors() {
+			return
+		}
 		if w.resting = urgent == nil && w.mayRest(k); w.resting {
 			return
 		}
 		w.setDrain(k, urgent != nil)
-		w.servedWait = k == urgent
+		w.servedWait, w.left = k == urgent, false
 		w.term.Event(&pb.Event{Kind: "drain", Id: k.Record.Id, Step: k.Record.Step})
 	}
 	done, _ := w.DrainedBytes(k)
@@ -272,8 +277,12 @@ func (w *Work) giveUp(k, urgent *pb.Checkpoint) bool {
 		return w.fleet.Gathered()
 	}
 	next := w.cat.Policy().NextDrain(w.copies.Whole)
-	still := w.term.Since(w.drainMoved)
-	if next == nil || next == k || still <= w.term.AttemptDeadline()+w.stoodStill {
+	still, patience := w.term.Since(w.drainMoved), w.term.AttemptDeadline()+w.stoodStill
+	// If the whole store has paused, the next would get no further. So the wait may cost as much as is at stake.
+	if worked := w.drainWrote.Sub(time.UnixMilli(w.cat.Drain.StartedUnixMs)); worked > 0 && !w.hurried(urgent) {
+		patience += min(worked, cmp.Or(w.lastDrain, worked))
+	}
+	if next == nil || next == k || still <= patience {
 		return false
 	}
 	// The store may need that long for one write or one sync, so the next drain gets twice the time.
@@ -335,6 +344,7 @@ func (w *Work) LeaveDrain() bool {
 	if k := w.cat.Find(w.cat.Drain.Id); !k.Saved() || k.ViaStore() || awaited || slices.Contains(w.manifesting, k.Record.Id) {
 		return false
 	}
+	w.left = true
 	w.setDrain(nil, false)
 	w.term.StepAgain()
 	return true
