@@ -101,7 +101,7 @@ func (c *campaign) judgeList(list []*pb.CheckpointInfo) {
 			c.monthsStored[k.Step/monthSteps] = true
 		}
 	}
-	if lacks := time.Duration(c.savedStep-durable) * modelStep; len(list) > 0 && !excused {
+	if lacks := time.Duration(c.savedStep-durable) * modelStep; len(list) > 0 && !excused && !slices.Contains(c.stranded, c.savedStep) {
 		if c.stalest = max(c.stalest, lacks); lacks > limit {
 			c.wrong("the store lacks %v of work", lacks)
 		}

@@ -37,7 +37,8 @@ func (c *campaign) command(ctx context.Context, limit time.Duration, e history.E
 			e.Entries = append(e.Entries, history.Entry{ID: int64(k.Id), Step: k.Step, State: k.State, Pinned: k.Pinned, Short: int(k.BundlesShort)})
 		}
 		if !slices.ContainsFunc(e.Entries, func(x history.Entry) bool { return x.Short > 0 }) && err == nil {
-			c.record(history.Event{Op: history.Repaired, Call: e.Call, Entries: e.Entries})
+			onNodes := slices.DeleteFunc(slices.Clone(e.Entries), func(x history.Entry) bool { return x.State != pb.StateSaved }) // the nodes need not have the others
+			c.record(history.Event{Op: history.Repaired, Call: e.Call, Entries: onNodes})
 		}
 	}
 	if e.Op != "" {
