@@ -212,7 +212,9 @@ int kdg_make_bare(const struct run_file *b, char *text) {
   char bare[RUN_FILE_PATH_BYTES];
   int fd = kdg_create_like(kdg_name_beside(b, "bare", bare), -1);
   if (fd < 0) return KEDGE_OK;
-  if (b->feed.fd >= 0 && !kdg_copy_bytes(b->feed.fd, 0, lseek(b->feed.fd, 0, SEEK_END), fd, 0) && ftruncate(fd, 0)) unlink(bare);
+  off_t bytes = b->feed.fd < 0 ? -1 : lseek(b->feed.fd, 0, SEEK_END);
+  bool kept = bytes ? bytes < 0 || kdg_copy_bytes(b->feed.fd, 0, bytes, fd, 0) : !ftruncate(fd, 1); /* an empty file says that nothing is known */
+  if (!kept && ftruncate(fd, 0)) unlink(bare);
   close(fd), kdg_sync_directory(bare);
   kdg_say(text, KEDGE_EUNSAFE, "the program may have rewritten the saved rows of --output \"%s\" after its restore; run the job again. While %s exists, "
           "each launch begins without that file, and all that the program then writes is added, even a header", b->name, bare);
@@ -227,7 +229,7 @@ static bool holds_text(int fd, const char *wanted, size_t bytes) {
 }
 
 /* The launch that made NAME.kedge-bare computed the same steps, and had the saved rows. This one has a header for a missing file
- * if it begins as the output does, and that launch wrote what follows, but not after the same beginning. */
+ * if it begins as the output does, and that launch wrote whatever follows, but not after the same beginning. */
 int kdg_check_no_header(const struct run_file *b, char *text) {
   char bare[RUN_FILE_PATH_BYTES], now[SHORT_SEED_BYTES], saved[SHORT_SEED_BYTES];
   const struct feed *f = &b->feed;
@@ -238,7 +240,7 @@ int kdg_check_no_header(const struct run_file *b, char *text) {
   for (ssize_t most = pread(own, saved, kdg_min((uint64_t)bytes, (uint64_t)f->base), 0); common < most && now[common] == saved[common];) common++;
   size_t rest = kdg_min((uint64_t)(bytes - common), PROBE_BYTES);
   int code = KEDGE_OK;
-  if (common && rest && holds_text(seeded, now + common, rest) && !holds_text(seeded, now, (size_t)common + rest))
+  if (common && lseek(seeded, 0, SEEK_END) > 0 && (!rest || holds_text(seeded, now + common, rest)) && !holds_text(seeded, now, (size_t)common + rest))
     code = kdg_say(text, KEDGE_EUNSAFE, "the program rewrites --output \"%s\" after its restore, and writes a header if that file is missing, which would come again at each launch; "
                    "have it append to the file, or write the header only on its first run, and delete %s", b->name, bare);
   else if (lseek(seeded, 0, SEEK_END) > 0 && ftruncate(seeded, 0)) code = kdg_output_error(text, "note the trial of", b->name);
