@@ -39,7 +39,7 @@ func TestATableMustNotBeRewrittenAfterTheLoad(t *testing.T) {
 	env := []string{"PYTHONPATH=" + testenv.Path("client/python"), "PYTHONDONTWRITEBYTECODE=1"}
 	model := testenv.Path("test/rehearse/testdata/trimmer.py")
 	rehearse(t, t.TempDir(), env, 0, "EXACT", "--output", "table", "--", "/usr/bin/python3", model, "appends")
-	rehearse(t, t.TempDir(), env, 20, `output "table" differs`, "--output", "table", "--", "/usr/bin/python3", model)
+	rehearse(t, t.TempDir(), env, 20, "writes a header if that file is missing", "--output", "table", "--", "/usr/bin/python3", model)
 }
 
 func TestAScriptMustNotHoldAnOutput(t *testing.T) {
