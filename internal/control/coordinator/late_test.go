@@ -191,3 +191,22 @@ func TestNoNodesFirstPartnerHasASickDisk(t *testing.T) {
 		require.NotEqual(t, "b", s.sent[n.Name()].Orders.Partners[0].Name)
 	}
 }
+
+func TestANodeIsNotLateForAStateThatPacksLessWell(t *testing.T) {
+	for packed, want := range map[int64]uint32{50: 3, 800: 0} {
+		team := newTeam(t)
+		for range 3 {
+			replicate := team.call()
+			for i, up := range team.ups {
+				run := up.Report.Runs[0]
+				run.StateBytes, run.Attempts[len(run.Attempts)-1].Bundle.PackedBytes = 800, []int64{50, 50, packed}[i]
+			}
+			team.pass(2 * time.Second)
+			replicate(0, 1)
+			team.pass(7 * time.Second)
+			replicate(2)
+			team.pass(time.Second)
+		}
+		require.Equal(t, []uint32{0, 0, want}, team.late(), packed)
+	}
+}

@@ -159,6 +159,7 @@ type timeline struct {
 	drained    time.Time                     // when the drain for which it waits last moved
 	searched   time.Time                     // for nodes that crawl
 	sealed     map[*fleet.Node]time.Duration // since the call
+	packed     map[*fleet.Node]int64         // the sizes of those bundles
 	ready      map[*fleet.Node]time.Duration
 	done       map[*fleet.Node]time.Duration // like ready, but also while an earlier attempt is open
 	served     map[*fleet.Node]time.Duration // the part of that after the node was done with the attempt before

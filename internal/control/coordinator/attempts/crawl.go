@@ -23,11 +23,11 @@ type crawl struct {
 // timePieces notes which nodes are done with a, even while it waits for an earlier attempt.
 func (at *Attempts) timePieces(a *Attempt) {
 	if a.times.sealed == nil {
-		a.times.sealed = map[*fleet.Node]time.Duration{}
+		a.times.sealed, a.times.packed = map[*fleet.Node]time.Duration{}, map[*fleet.Node]int64{}
 	}
 	for _, p := range a.pieces {
 		if _, known := a.times.sealed[p.Node]; !known && p.Bundle != nil {
-			a.times.sealed[p.Node] = at.term.Since(a.times.called)
+			a.times.sealed[p.Node], a.times.packed[p.Node] = at.term.Since(a.times.called), p.Bundle.PackedBytes
 		}
 		if _, known := a.times.done[p.Node]; !known && at.copies.Safe(p.Node, p.Bundle) {
 			a.times.done[p.Node], a.times.served[p.Node] = at.term.Since(a.times.called), at.serving(a, p.Node)
@@ -57,7 +57,7 @@ func (at *Attempts) noteCrawls(a *Attempt) {
 		return
 	}
 	t.searched = at.term.Now()
-	limit := at.lateAfter(t.done, 3, margin) // of three domains, a thin one may slow down a second
+	limit := at.lateAfter(t, t.done, 3, margin) // of three domains, a thin one may slow down a second
 	if limit == nil {
 		return
 	}

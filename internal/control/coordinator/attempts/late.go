@@ -20,22 +20,30 @@ const (
 )
 
 // lateAfter returns how long each node may take over an attempt, going by the quickest of so many parts of the nodes. It is nil while those are not ready.
-func (at *Attempts) lateAfter(ready map[*fleet.Node]time.Duration, parts int, margin time.Duration) func(*fleet.Node) time.Duration {
+func (at *Attempts) lateAfter(t *timeline, ready map[*fleet.Node]time.Duration, parts int, margin time.Duration) func(*fleet.Node) time.Duration {
 	middle := (max(len(at.runs.Parts()), len(ready)) - 1) / parts
 	if len(ready) <= middle {
 		return nil
 	}
-	var sizes []int64
-	for n := range ready {
-		sizes = append(sizes, n.StateBytes())
-	}
-	slices.Sort(sizes)
+	// Even a state of zeros has to be read, so packing well makes no node more than nine times as quick.
+	toSend := func(n *fleet.Node) int64 { return t.packed[n] + n.StateBytes()/8 }
+	byState, bySending := overMedian(ready, (*fleet.Node).StateBytes), overMedian(ready, toSend)
 	median := slices.Sorted(maps.Values(ready))[middle]
 	return func(n *fleet.Node) time.Duration {
-		// A spare would be no quicker with ranks that have more bytes.
-		usual := time.Duration(float64(median) * max(1, float64(n.StateBytes())/float64(max(1, sizes[len(sizes)/2]))))
+		// A spare would be no quicker with ranks that have more bytes, or whose bytes pack less well.
+		usual := time.Duration(float64(median) * max(1, byState(n), bySending(n)))
 		return max(lateFactor*usual, usual+margin)
 	}
+}
+
+// overMedian returns how many times the size of most of these nodes a node's is. Of two middle ones it takes the lower, as the times do.
+func overMedian(nodes map[*fleet.Node]time.Duration, size func(*fleet.Node) int64) func(*fleet.Node) float64 {
+	var sizes []int64
+	for n := range nodes {
+		sizes = append(sizes, size(n))
+	}
+	slices.Sort(sizes)
+	return func(n *fleet.Node) float64 { return float64(size(n)) / float64(max(1, sizes[(len(sizes)-1)/2])) }
 }
 
 // waitForPartners returns for how much of took n was sealed, and a diskless partner was not. That one takes copies only after its own snapshot.
@@ -60,11 +68,11 @@ func (at *Attempts) noteLate(t *timeline) {
 	if t.costly {
 		margin = 4 * at.fleet.Pace().Lag
 	}
-	limit := at.lateAfter(t.ready, 2, margin)
+	limit := at.lateAfter(t, t.ready, 2, margin)
 	median := middle(slices.Collect(maps.Values(t.ready)))
 	// In a backlog every node's time includes the wait for the laggard's earlier saves, so they are also compared by the time at work.
 	// Short delays add up there, so those count once the saves are late.
-	workLimit := at.lateAfter(t.served, 2, 4*at.fleet.Pace().Lag)
+	workLimit := at.lateAfter(t, t.served, 2, 4*at.fleet.Pace().Lag)
 	usualWork := middle(slices.Collect(maps.Values(t.served)))
 	for n, took := range t.ready {
 		wait := t.waitForPartners(n, at.roles.FirstPartners(n), took)
@@ -115,7 +123,7 @@ func (at *Attempts) noteSkipped(a *Attempt, skip *pb.Skip, room Room) {
 	}
 	t := at.timelines[at.attempts[0].seq]
 	t.costly = true
-	limit := at.lateAfter(t.ready, 2, lateMargin)
+	limit := at.lateAfter(t, t.ready, 2, lateMargin)
 	// One save counts again only for a further delay that would itself be late. On slow links, a few seconds are chance.
 	if limit == nil || at.term.Since(t.blamed) < lateMargin+lateFactor*middle(slices.Collect(maps.Values(t.ready))) {
 		return
