@@ -58,8 +58,9 @@ kill_node() {
 }
 end_launcher() {
   kill -9 "$(pgrep -of '^kedge run')"
-  scancel "$J"
-  within 120 is_over || no_setup "Slurm did not end the job"
+  # Slurm drops a cancel while it ends the killed script, and a guard then requeues the job.
+  is_cancelled() { scancel "$J" 2>/dev/null; is_over; }
+  within 120 is_cancelled || no_setup "Slurm did not end the job"
   await scontrol reconfigure # Slurm 22.05 may not free the CPUs of a job that lost a node and was requeued
 }
 kill_launcher() { end_launcher; launch; }

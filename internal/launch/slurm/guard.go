@@ -79,6 +79,8 @@ func Guard(ctx context.Context, first string, beats io.Reader, signals <-chan os
 		if job.requeued || job.ending {
 			leave()
 			return guardTheEnd(ctx, first, p, job, duties)
+		} else if err == nil && !slices.Contains(job.hosts, os.Getenv("SLURMD_NODENAME")) {
+			return nil // the job has given this node back, and Slurm kills its steps there until all have gone
 		}
 	}
 }
