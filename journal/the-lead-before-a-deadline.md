@@ -22,7 +22,7 @@ One slow save counts at once, where the leader's own waits take the quicker of t
 
 ## A drain beside the job's own work
 
-The first [campaigns](campaigns-of-weeks.md) stopped up to 4.6 of their 12 hours before the deadline. A drain beside a read-back or a verify takes twice as long, and one whose streams a failure has ended takes longer still. The last drain has the store to itself, but the stop allowed that time for it and for each pin.
+The first [campaigns](campaigns-of-weeks.md) stopped over four of their 12 hours before the deadline. A drain beside a read-back or a verify takes twice as long, and one whose streams a failure has ended takes longer still. The last drain has the store to itself, but the stop allowed that time for it and for each pin.
 
 | Rule | Verdict |
 |---|---|

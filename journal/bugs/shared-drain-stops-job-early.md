@@ -2,7 +2,7 @@
 
 A model found it, in the [campaigns](../campaigns-of-weeks.md).
 
-**How it showed.** With one pin or month to drain, `kedge run` stopped a job 4.6 hours before its deadline, and gave more than two of them back unused.
+**How it showed.** With one pin or month to drain, `kedge run` stopped a job over four hours before its deadline, and gave more than two of them back unused.
 
 **Cause.** The stop allowed for last drains as slow as one that had shared the store with a read-back, or had begun again after a failure.
 

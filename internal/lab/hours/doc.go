@@ -9,7 +9,7 @@
 //
 // A campaign takes a job through allocations of 12 hours, with random failures and features, and the real launcher starts its agents.
 // The history checker judges its promises, and judge_test.go its progress. A seed fixes the faults, but not the agents' own races.
-// A simulated day takes about three minutes of one core.
+// A simulated day takes three to five minutes of one core.
 //
 //	go test ./internal/lab/hours -timeout 0 -v -long -run Hours/CampaignLong -args -- -seed 7 -days 7
 package hours

@@ -39,6 +39,10 @@ func (c *campaign) command(ctx context.Context, limit time.Duration, e history.E
 		if !slices.ContainsFunc(e.Entries, func(x history.Entry) bool { return x.Short > 0 }) && err == nil {
 			onNodes := slices.DeleteFunc(slices.Clone(e.Entries), func(x history.Entry) bool { return x.State != pb.StateSaved }) // the nodes need not have the others
 			c.record(history.Event{Op: history.Repaired, Call: e.Call, Entries: onNodes})
+		} else if len(c.running()) > 1 { // the list counts no copy on a donor, and the history knows nothing of hand-overs
+			for i := range e.Entries {
+				e.Entries[i].Short = 0
+			}
 		}
 	}
 	if e.Op != "" {

@@ -62,9 +62,16 @@ func (c *campaign) nearEnd(d dice) time.Duration {
 	return c.allocationTime - d.between(30*time.Minute, min(3*time.Hour, c.allocationTime/2))
 }
 
-// sendKeepers has them stand by, or take the job at once.
+// running returns the allocations that have not ended, oldest first.
+func (c *campaign) running() []*allocation {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.allocations), func(a *allocation) bool { return !a.ended.IsZero() })
+}
+
+// sendKeepers has them stand by, or take the job at once. A successor would rightly refuse them, since it outlasts them.
 func (c *campaign) sendKeepers(d dice, a *allocation) {
-	if rpc.Sleep(a.life, c.nearEnd(d)) {
+	if rpc.Sleep(a.life, c.nearEnd(d)) && !slices.ContainsFunc(c.running(), func(b *allocation) bool { return b.began.After(a.began) }) {
 		c.submit("keepers", 2, time.Until(a.limit)+4*time.Hour, []feature{keepers}, run.Config{AsKeepers: true, TakeOver: a.eagerKeepers})
 	}
 }
