@@ -91,3 +91,23 @@ With no node lost, VeloC restores faster than Kedge in both experiments. It veri
 
 With the tag `veloc-1.8`, every restore after a lost node failed. There `VELOC_Checkpoint_finished` returns 1 when it is done, so the benchmark killed the ranks in the middle of their XOR.
 Two wrong guesses came first: its socket queue, and the versions of its redundancy libraries. Commit 5e8c1fa returns 0, and was built with `ipc_queue`.
+
+## A profile in memory, after 0.7.0
+
+The goal of half of SCR's loss in memory is still missed, and nothing was changed for it. This is one run of the command above under `perf`, with three timed checkpoints, on a busy machine. SCR did not run.
+
+Of the agents' 32 s of processor time, 14 s were the kernel's zeroing of pages that were touched for the first time, all before the timed checkpoints. That supports the guess about the first checkpoint.
+It slowed the job by 3.3 s, and a later one by 0.5 s. From then on, the agents' time went to these:
+
+| Work | Share, % |
+|---|---|
+| Compressing, and decoding again as a check | about 28 |
+| The kernel's copies into and out of sockets, and their pages | 17 |
+| The cipher | 10 |
+| Copying chunks out of the ranks' buffers, and into the room that those lend | 9 |
+| Waking and switching threads | about 8 |
+| Hashes | 6 |
+| New pages | under 1 |
+
+No part is large. The network's share, with the cipher, is about a third, and [wire.md](wire.md) has what was tried on it. The receiver takes no page faults to speak of.
+So even a copy that cost nothing would not halve the loss. SCR neither compresses nor encrypts, and its network here is shared memory.

@@ -1,5 +1,7 @@
 # When to give up on a partner
 
+[The tail of a save](the-tail-of-a-save.md) has since changed how a hedge is compared with its rival.
+
 **Problem.** A checkpoint is saved when its slowest bundle is. A timeout finds a frozen partner, but not one at a tenth of
 its speed, and a second copy of everything would double the cost that matters most.
 
