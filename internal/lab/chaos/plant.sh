@@ -55,7 +55,7 @@ plant no-client-check strangers 10 internal/base/mtls/mtls.go 's/ || !public.Equ
 plant saved-before-durable one-rack 1 internal/control/catalog/viastore.go 's/return k.ViaStore() && /return false \&\& /'
 plant unrestored-run-saves unrestored 12 internal/control/coordinator/attempts/continues.go 's/case run.Continues || /case true || /'
 plant rewound-run-saves unrestored 12 internal/control/coordinator/attempts/continues.go 's/a.step < run.Verdict.Step/false/'
-plant good-run-refused kill-rank 12 internal/control/coordinator/attempts/continues.go 's/ || run.Verdict != nil//'
+plant good-run-refused kill-rank 12 internal/control/coordinator/attempts/continues.go 's/ || run.Verdict != nil//; s/ || branches:/ || branches \&\& run.Verdict == nil:/'
 plant log-trusted old-data "agents to refuse the store" "internal/format/ledger/match.go internal/format/ledger/sweep.go" 's/len(unlisted) == 0/len(unlisted) >= 0/; s/case !slices.Contains(stored.Tombstones, d.Dir):/case false:/'
 plant recovered-unpinned old-log 11 "internal/control/epoch/salvage.go internal/control/epoch/doubt.go" 's/pin([a-z]*, d.Id, catalog.FoundNote)/_ = catalog.FoundNote/; s/claim.Recovered = /_ = /'
 plant fork-guessed fork 4 internal/control/catalog/fork.go 's/if theirs == nil {/if true {/'

@@ -3,6 +3,7 @@
 # small disks. In the other it has two of eight equal nodes, and four pins wait for the store.
 # Wrong: every later call is skipped, though the same racks with no rows save them all.
 # Right (docs/reference/rows.md): the large row gives way to its racks, and the job goes on saving. With CONTROL=1 the racks have no rows.
+# Takes about 180 s.
 . "$(dirname "$0")/../../lib/lib.sh" agents
 export KB=4000 TRY=60
 

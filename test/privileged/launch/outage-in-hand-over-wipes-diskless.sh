@@ -5,6 +5,7 @@
 # Right (promises 1 and 16): the old nodes stay, and the job resumes from step 3 with its pin.
 # With CONTROL=1 the store does not fail.
 # Needs: fuse3 libfuse3-dev gcc.
+# Takes about 75 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts members
 imitate_hosts
 build_rank; build faultyfs.c faultyfs

@@ -2,6 +2,7 @@
 # All of a job's nodes freeze, and their remote shells do not end.
 # Wrong: `kedge run` waits for as long as that lasts.
 # Right (run.md): "Kedge waits --node-wait and stops", with 75. With CONTROL=1 the two spares stay.
+# Takes about 95 s.
 . "$(dirname "$0")/../../lib/lib.sh" hosts
 build_rank
 run --node-wait 10s -- ../rank 1 durable touchdurable awaitend >log 2>&1 & job=$!

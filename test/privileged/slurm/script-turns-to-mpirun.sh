@@ -3,6 +3,7 @@
 # The script is then rewritten to use mpirun, which sorts its hosts, and a second `kedge run` in the allocation runs the next segment.
 # Wrong: it takes the script for one that follows its list of hosts, so ranks go on from other ranks' restart files, and the job exits with 0.
 # Right: no rank gets another's file. The run may give up instead. CONTROL=1 keeps srun.
+# Takes about 80 s.
 . "$(dirname "$0")/../../lib/lib.sh" slurm
 five_nodes
 cat >model <<'M'
