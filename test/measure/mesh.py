@@ -30,7 +30,9 @@ def field(value: Callable[[int, int], float]) -> list[float]:
 
 def eddies(size: float, roughness: float) -> list[float]:
     top, deep = waves(0.3), waves(0.3)
-    return field(lambda p, z: size * (top[p] * math.exp(-z / 15) + deep[p] * math.sin(z / 7) + chance.gauss(0, roughness)))
+    return field(
+        lambda p, z: size * (top[p] * math.exp(-z / 15) + deep[p] * math.sin(z / 7) + chance.gauss(0, roughness))
+    )
 
 
 warmth, stirred, surface = waves(0.03), waves(0.1), waves(0.05)
