@@ -198,7 +198,9 @@ func (l *leader) sendHeartbeats() {
 			signal(w.heartbeat)
 		}
 		l.mu.Unlock()
-		goRound(l.inTurn(), func(a *attendant) {
+		turns := l.inTurn()
+		muffleAnswers(turns)
+		goRound(turns, func(a *attendant) {
 			if a.pulse.expect(0) {
 				l.unanswered.Add(1)
 			}

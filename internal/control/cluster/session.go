@@ -184,6 +184,7 @@ func (s *session) receive() (served bool, err error) {
 			s.obey(down)
 		} else {
 			err = s.answer(down)
+			s.muffleNext()
 		}
 	}
 	return served, err
