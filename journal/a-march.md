@@ -55,7 +55,7 @@ Credit gains a save little now, but a drain's six seconds cost 0.12 to 0.13 s wi
 
 ## The rule
 A *march* begins at a call, on a node whose ranks spin on every core, and none of which waits for the agent. Its period follows only from the state's size and the time since the last call, which are alike on all nodes. So no message was added.
-It is the longest with which the sockets can move the bytes in half of the march, and the march lasts 24 s, or three quarters of the interval. What is then left goes as it did before, which bounds the harm of a starved agent or of small sockets.
+It is the longest with which the sockets can move the bytes in half of the march, and the march lasts 26 s (24 in the runs), or three quarters of the interval. What is then left goes as it did before, which bounds the harm of a starved agent or of small sockets.
 A repair does not march.
 
 **It costs time to saved on a fast link.** A core moves about 6 MB at a beat, so 312 MB that pack to half take about 6 s, however quick the link is. With a failure every 3 hours, each second more loses 0.01%.

@@ -16,8 +16,8 @@ const (
 	LongestMarchBeat = time.Second / 4
 	// MarchOpen is how long after each beat a worker may go on. A usual core needs half of it to fill and empty its sockets.
 	MarchOpen = 16 * time.Millisecond
-	// longestMarch is about twice the time that a save may be planned to take.
-	longestMarch = 24 * time.Second
+	// Half of longestMarch moves 312 MB a core on the longest beat, even if none of it packs.
+	longestMarch = 26 * time.Second
 	// A small save stays quick, since no beat is longer than its burst was, or else than a marchAgeShare of its age.
 	marchAgeShare = 4
 	// Even the smallest save waits for several beats, one after the other.
