@@ -18,6 +18,8 @@ const (
 	MarchOpen = 16 * time.Millisecond
 	// Half of longestMarch moves 312 MB a core on the longest beat, even if none of it packs.
 	longestMarch = 26 * time.Second
+	// A job that calls more often than this has no time to spare between its saves.
+	leastMarchInterval = 10 * time.Second
 	// A small save stays quick, since no beat is longer than its burst was, or else than a marchAgeShare of its age.
 	marchAgeShare = 4
 	// Even the smallest save waits for several beats, one after the other.
@@ -27,7 +29,8 @@ const (
 // march keeps a save to a few beats that every node shares, while the ranks spin on all cores.
 //
 // Each beat costs the job what the slowest of all its cores takes, and a quicker beat of one node costs as much as one of all.
-// So no worker has a say in the period. It follows from the time of the call and the size of the state, which are alike on all nodes.
+// So no worker has a say in the period. It follows from the time of the call and the size of the state, which are mostly alike on all nodes.
+// A node that receives a larger state than its own keeps the sender's beat.
 // Each beat also ends on time, so that a slow core takes more beats, and not a longer one.
 //
 // A march ends well before the next call is likely. What is left of the save then goes at the pace of its devices.
@@ -37,10 +40,17 @@ type march struct {
 	called   time.Time     // or when the ranks began to compute
 	interval time.Duration // before that call
 	longest  time.Duration // of its beats
+	allowed  time.Duration // likewise, by the nodes that send to this one
 	burst    time.Duration // from the call until all was packed
 }
 
-func marchLasts(interval time.Duration) time.Duration { return min(longestMarch, interval/4*3) }
+// MarchLasts returns how long a march lasts after such an interval between calls. It is 0 if there is none.
+func MarchLasts(interval time.Duration) time.Duration {
+	if interval < leastMarchInterval {
+		return 0
+	}
+	return min(longestMarch, interval/4*3)
+}
 
 // MarchBeats returns how many beats so many streams need for a state. Each fills its socket, or hands the disk three chunks, however small.
 func MarchBeats(state, packed int64, streams int) int64 {
@@ -49,7 +59,7 @@ func MarchBeats(state, packed int64, streams int) int64 {
 
 // MarchBeat returns the longest period with which so many beats fit into half of a march.
 func MarchBeat(interval time.Duration, beats int64) time.Duration {
-	return Beat(min(LongestMarchBeat, marchLasts(interval)/2/time.Duration(beats)))
+	return Beat(min(LongestMarchBeat, MarchLasts(interval)/2/time.Duration(beats)))
 }
 
 // reset says that the ranks have begun to compute.
@@ -63,7 +73,7 @@ func (m *march) begin(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.called, m.interval = now, now.Sub(m.called)
-	m.longest, m.burst = MarchBeat(m.interval, leastMarchBeats), 0
+	m.longest, m.allowed, m.burst = MarchBeat(m.interval, leastMarchBeats), LongestMarchBeat, 0
 }
 
 func (m *march) plan(now time.Time, beats int64) {
@@ -76,10 +86,28 @@ func (m *march) plan(now time.Time, beats int64) {
 func (m *march) beat(now time.Time) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if age := now.Sub(m.called); age < marchLasts(m.interval) {
-		return Beat(min(m.longest, max(m.burst, age/marchAgeShare)))
+	if age := now.Sub(m.called); age < MarchLasts(m.interval) && m.allowed > 0 {
+		return Beat(min(m.longest, m.allowed, max(m.burst, age/marchAgeShare)))
 	}
 	return 0
+}
+
+// Allows returns the longest beat on which a receiver may take this node's bytes. It is 0 if they cannot wait for any.
+func (w *Worker) Allows() time.Duration {
+	m := &w.crew.s.march
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.called) < MarchLasts(m.interval) {
+		return m.longest
+	}
+	return 0
+}
+
+// Heed takes in what a sender Allows, which may have far more bytes than this node. That holds until the next call.
+func (s *Scheduler) Heed(allowed time.Duration) {
+	s.march.mu.Lock()
+	defer s.march.mu.Unlock()
+	s.march.allowed = min(s.march.allowed, allowed)
 }
 
 // Packed says how many bytes the save has to move.

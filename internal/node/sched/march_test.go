@@ -19,9 +19,10 @@ func TestAMarchFitsTheSaveAndTheInterval(t *testing.T) {
 		"a small one stays quick":                     {300 * second, 5 * ms, 20 * ms, second / 256, 10e6},
 		"unless it drags on":                          {300 * second, 5 * ms, 2 * second, second / 4, 10e6},
 		"a huge one needs more beats":                 {300 * second, 3 * second, 5 * second, second / 32, 11e9},
-		"so do frequent ones":                         {5 * second, 300 * ms, second, second / 16, 1100e6},
-		"the march ends before the next call":         {5 * second, 300 * ms, 4 * second, 0, 1100e6},
+		"so do frequent ones":                         {12 * second, 300 * ms, second, second / 8, 1100e6},
+		"the march ends before the next call":         {12 * second, 300 * ms, 10 * second, 0, 1100e6},
 		"and long before a late one":                  {time.Hour, 300 * ms, longestMarch, 0, 1100e6},
+		"very frequent ones have none":                {8 * second, 300 * ms, second, 0, 1100e6},
 		"there is none straight after a wait":         {0, 300 * ms, 300 * ms, 0, 1100e6},
 	} {
 		var m march
@@ -36,6 +37,17 @@ func TestAMarchFitsTheSaveAndTheInterval(t *testing.T) {
 
 func TestASparseStateNeedsAsManyBeatsForItsChunks(t *testing.T) {
 	require.Equal(t, MarchBeats(20e9, 10e9, 14), MarchBeats(20e9, 10e6, 14))
+}
+
+func TestAReceiverKeepsTheBeatOfALargerSender(t *testing.T) {
+	large, small := marching(), marching()
+	large.Packed(1<<40, 1<<40)
+	small.Packed(1<<20, 1<<20)
+	require.Less(t, large.March(), small.March())
+	small.Heed((&Worker{crew: &large.Sending}).Allows())
+	require.Equal(t, large.March(), small.March())
+	small.Heed((&Worker{crew: &New().Sending}).Allows())
+	require.Zero(t, small.March(), "for a sender that has no march")
 }
 
 // marching returns the scheduler of a full node, a second after a call.

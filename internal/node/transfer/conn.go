@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,7 +24,7 @@ import (
 )
 
 const (
-	version      = 5
+	version      = 6
 	maxTextBytes = 4 << 10
 )
 
@@ -82,6 +83,7 @@ type frame struct {
 	Hash       bundle.Hash
 	Codec      codec.ID
 	Proof      bundle.Hash
+	Beat       time.Duration // with a chunk, see sched.Worker.Allows
 }
 
 func (f frame) form() bundle.Form {

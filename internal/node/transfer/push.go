@@ -211,6 +211,9 @@ func (s *stream) send(c *conn, from int, next func() (Outgoing, bool)) error {
 		}
 		o, form := s.chunks[i], s.chunks[i].Form()
 		f := frame{Kind: opChunk, Ref: o.Ref, ShardBytes: o.ShardBytes, Hash: o.Hash(), Codec: form.Codec, Proof: form.Proof}
+		if w := c.socket.worker; w != nil {
+			f.Beat = w.Allows()
+		}
 		var err error
 		if c.calls++; r != nil && !c.socket.onBeat() {
 			err = r.send(f, o.Bytes())

@@ -173,6 +173,7 @@ func (s *session) takeChunks(ctx context.Context, in *intake, flow *inflow) erro
 		}
 		var broken error
 		if err = errMalformed; f.isChunk() {
+			s.sched.Heed(f.Beat)
 			err = in.Put(ctx, Chunk{f.Ref, f.ShardBytes, f.Hash, f.form()}, func(dst []byte) error {
 				_, broken = io.ReadFull(s.chunks(), dst)
 				return broken
