@@ -198,9 +198,7 @@ func (l *leader) sendHeartbeats() {
 			signal(w.heartbeat)
 		}
 		l.mu.Unlock()
-		turns := l.inTurn()
-		muffleAnswers(turns)
-		goRound(turns, func(a *attendant) {
+		goRound(l.inTurn(), func(a *attendant) {
 			if a.pulse.expect(0) {
 				l.unanswered.Add(1)
 			}

@@ -184,7 +184,6 @@ func (s *session) receive() (served bool, err error) {
 			s.obey(down)
 		} else {
 			err = s.answer(down)
-			s.muffleNext()
 		}
 	}
 	return served, err
