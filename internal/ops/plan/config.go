@@ -160,7 +160,8 @@ func (c Config) saveTime() float64 {
 		return max(c.CopyTime().Seconds(), c.moveTime(c.copyBytes()))
 	}
 	// The burst has half of each core.
-	return c.CopyTime().Seconds() + c.slowest()*(2*float64(c.State)/float64(c.Node.PackRate)+c.moveTime(c.copyBytes()))
+	_, least := c.march()
+	return c.CopyTime().Seconds() + c.slowest()*2*float64(c.State)/float64(c.Node.PackRate) + max(least, c.slowest()*c.moveTime(c.copyBytes()))
 }
 
 // fetchTime is the seconds to bring one bundle from another node.

@@ -36,9 +36,8 @@ type Node struct {
 const (
 	chunkBytes  = bundle.ChunkBytes
 	recordBytes = mtls.RecordBytes
-	packetBytes = 64 << 10          // what the kernel takes in at once
-	socketBytes = sched.StreamBytes // the most that a stream moves in one beat
-	saveBeat    = float64(transfer.LongestBeat) / float64(time.Second)
+	packetBytes = 64 << 10                               // what the kernel takes in at once
+	socketBytes = sched.MarchStreams * sched.StreamBytes // the most that a core sends in one beat
 	drainBeat   = 1.0
 	// State that compresses less than this is sent raw.
 	leastCompression = 1.25
@@ -79,14 +78,27 @@ func (c Config) cost() Cost {
 		return k
 	}
 	k.Idle = n.IdlePercent / 100 * c.Interval.Seconds()
-	span := c.moveTime(c.copyBytes())
-	k.Copy = c.copyCost(c.copyBytes()*float64(c.Copies-1), span)
+	saveBeat, least := c.march()
+	span := max(least, c.moveTime(c.copyBytes()))
+	k.Copy = c.copyCost(c.copyBytes()*float64(c.Copies-1), span, saveBeat)
 	if !c.Diskless {
 		k.Disk = n.onBeats(c.copyBytes()*float64(c.Copies)/chunkBytes, chunkBytes/float64(n.DiskWorkRate), span/saveBeat)
 	}
 	k.Drain = c.drainCost() * min(1, c.Interval.Seconds()/max(c.drainTime(), c.drainPeriod()))
-	k.Copy, k.Disk, k.Idle = c.slowest()*k.Copy, c.slowest()*k.Disk, c.growth()*k.Idle
+	if k.Idle *= c.growth(); least == 0 { // a march's beats are no longer for a slow node
+		k.Copy, k.Disk = c.slowest()*k.Copy, c.slowest()*k.Disk
+	}
 	return k
+}
+
+// march returns the seconds between the beats of a save on full nodes, and the least that its copies take at that pace, if they march.
+func (c Config) march() (beat, least float64) {
+	if c.hasCore() || sched.MarchLasts(c.Interval) == 0 {
+		return transfer.LongestBeat.Seconds(), 0
+	}
+	beats := sched.MarchBeats(c.State, int64(c.copyBytes()), sched.MarchStreams*c.Node.Cores)
+	beat = sched.MarchBeat(c.Interval, beats).Seconds()
+	return beat, beat * float64(beats)
 }
 
 // drainCost is the seconds that one whole drain takes from the job.
@@ -112,9 +124,9 @@ func (c Config) drainPeriod() float64 {
 }
 
 // A job waits for its worst node. Delays have a long tail, so the worst of n grows as a power of n. The powers are fitted
-// to virtual machines (journal/full-nodes-on-96-machines.md), and no growth is claimed beyond the most that were run.
+// to virtual machines (journal/a-march.md), and no growth is claimed beyond the most that were run.
 const (
-	beatPower = 0.65 // a beat's work is short, and one hold-up stretches it many times
+	beatPower = 0.55 // a beat's work is short, and one hold-up stretches it many times
 	savePower = 0.2  // a save's is long enough for hold-ups to even out
 	mostNodes = 96
 )
@@ -152,9 +164,9 @@ func (n *Node) onBeats(pieces, each, beats float64) float64 {
 	return beats * math.Ceil(pieces/beats/cores) * each * cores
 }
 
-// copyCost is the seconds lost while each node sends and receives so many bytes. Each core has a stream in each direction, and the
+// copyCost is the seconds lost while each node sends and receives so many bytes. Each core has streams in each direction, and the
 // link shares itself out among them by chance, up to what a socket holds. The kernel's part keeps no beat, so every step pays for it.
-func (c Config) copyCost(bytes, span float64) float64 {
+func (c Config) copyCost(bytes, span, saveBeat float64) float64 {
 	n := c.Node
 	cores, all := float64(n.Cores), float64(n.Cores*c.Nodes)
 	var interrupts float64 // a core's seconds for a byte

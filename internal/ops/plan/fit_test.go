@@ -53,14 +53,14 @@ func assertLoses(t *testing.T, c Config, percent float64) {
 	assert.InEpsilon(t, percent, 100*cost/(c.Interval.Seconds()+cost), 0.25, "%d nodes, %v core, %v, durable within %v", c.Nodes, c.AgentCore, c.Node.Barrier, c.DurableWithin)
 }
 
-// These are the means of the three rounds to which beatPower is fitted.
+// These are the means of the three rounds of journal/a-march.md, to which beatPower is fitted. Doctor was not run on those machines, which were of the same pool.
 func TestTheCostOfFullNodesIsWithinAQuarterOfReplayedRuns(t *testing.T) {
 	for _, run := range []struct {
 		Config
 		resting, running float64
 	}{
-		{fullFour.job(NoCore, often), 1.42, 1.87}, {fullTwentyFour.job(NoCore, often), 2.68, 3.98}, {fullNinetySix.job(NoCore, often), 5.92, 8.89},
-		{fullFour.job(NoCore, seldom), 1.19, 1.55}, {fullTwentyFour.job(NoCore, seldom), 1.99, 3.13}, {fullNinetySix.job(NoCore, seldom), 4.58, 6.98},
+		{fullFour.job(NoCore, often), 1.04, 1.32}, {fullTwentyFour.job(NoCore, often), 1.84, 2.59}, {fullNinetySix.job(NoCore, often), 2.54, 4.85},
+		{fullFour.job(NoCore, seldom), 0.89, 1.12}, {fullTwentyFour.job(NoCore, seldom), 1.44, 2.05}, {fullNinetySix.job(NoCore, seldom), 1.93, 3.85},
 	} {
 		assertLoses(t, run.Config, run.resting)
 		run.DurableWithin = 0
