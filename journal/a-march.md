@@ -54,9 +54,73 @@ A hard end alone gains nothing, so long beats won. On top of them it gains about
 Credit gains a save little now, but a drain's six seconds cost 0.12 to 0.13 s with it, and 0.14 to 0.28 without. So it stays too.
 
 ## The rule
-A *march* begins at a call, on a node whose ranks spin on every core, and none of which waits for the agent. Its period follows only from the state's size and the time since the last call, which are alike on all nodes. So no message was added.
+A *march* begins at a call, on a node whose ranks spin on every core, and none of which waits for the agent. Its period follows only from the state's size and the time since the last call, which are mostly alike on all nodes.
 It is the longest with which the sockets can move the bytes in half of the march, and the march lasts 26 s (24 in the runs), or three quarters of the interval. What is then left goes as it did before, which bounds the harm of a starved agent or of small sockets.
 A repair does not march.
 
+As first built, a receiver took its beat from its own state. A model that tested it had a node of 500 MB send to one of 50, and with a call every 6 s, each save outlasted the interval.
+So each chunk now names the longest beat that its sender can bear, and calls that are under 10 s apart have no march. The runs below were made before that, with nodes of one size.
+
 **It costs time to saved on a fast link.** A core moves about 6 MB at a beat, so 312 MB that pack to half take about 6 s, however quick the link is. With a failure every 3 hours, each second more loses 0.01%.
 The sockets take up to 14 MB of the kernel's memory for each core, where they took 7. The agent's scratch has the same bound, and comes nearer to it.
+
+## The confirmation
+Groups of 4, 24 and 96 machines ran at once, each with three turns of this build and of 0.7.0. Every restored word was right. These figures are replayed at 1 ms, as the benchmark reports them.
+
+| Each turn | 4 | 24 | 96 |
+|---|---|---|---|
+| Lost with the drain resting, % | 1.0, 1.1, 1.0 | 2.0, 1.8, 1.8 | **2.5, 2.2, 2.9** |
+| 0.7.0 | 2.1, 1.7, 1.7 | 2.8, 2.7, 2.4 | 4.0, 3.6, 4.1 |
+| With the drain running | 1.5, 1.4, 1.0 | 3.1, 2.4, 2.2 | 4.8, 3.9, 5.8 |
+| 0.7.0 | 3.7, 2.7, 3.0 | 3.6, 4.0, 3.1 | 5.6, 6.7, 8.3 |
+| At 20 ms, resting | 0.9, 0.9, 0.9 | 1.6, 1.4, 1.4 | 1.9, 1.6, 2.3 |
+| 0.7.0 | 1.8, 1.4, 1.4 | 2.1, 2.0, 1.8 | 2.9, 2.5, 2.8 |
+| Seconds to saved | 11, 12, 12 | 14, 17, 20 | 12, 13, 15 |
+| 0.7.0 | 14, 11, 12 | 18, 11, 11 | 13, 10, 14 |
+
+**The target of 2% on 96 is missed.** These machines were kinder than those of the earlier runs, on which 0.7.0 lost 4.5 to 6.8%.
+
+| Where the time goes on 96; means | 0.7.0 | Now | Limit, and how it is counted |
+|---|---|---|---|
+| The slowest rank's pause, s | 0.45 | 0.51 | 0.3: the burst on a usual machine |
+| A save's slowdown, s | 6.1 | 2.1 | 0.5: what the worst machine's agent takes of each core |
+| The median machine alone is held for, s | 0.73 | 0.46 | 0.24: its agent's share of each core |
+| The worst machine alone, s | 2.0 | 1.1 | 0.5 |
+| A checkpoint, % of 5 minutes | 2.2 | 0.9 | 0.3 |
+| Idle agents, % | 1.1 | 1.1 | 0.12: one wake of 0.4 ms on each machine, laid over the hosts' gaps |
+| A running drain, % | 3.9 | 3.0 | 0.1: the median agent's share of each core |
+| The drain with its rest, % | 0.7 | 0.6 | |
+
+The pauses were 0.43 to 0.64 s against 0.43 to 0.47, and on 4 and 24 machines they were no longer than 0.7.0's. By wall time a checkpoint costs the median machine 3.1 to 3.2 s in both builds, since that counts the tunnel and no waiting for others.
+
+**A save costs four times what it takes from each core of the worst machine,** where the target was twice. It is about twice the time for which that machine alone is held.
+On 24 machines, about four tenths of the loss lay in the 16 ms of the beats, and a quarter in the 23 ms after them, in which workers that had lost their cores came back to go to sleep. Another quarter was the first second. A twentieth lay anywhere else.
+The slowest link sets the number of beats, and one beat costs 96 machines about 40 ms.
+
+## Idle agents, which are now the largest part
+On 24 machines, every node woke on the beat for about 0.55 ms. The heartbeats and their answers then took 15 ms to cross the tunnels, and some rank was held for most of that time. On 96 the leader's machine alone is held for 6 to 9 ms a second, which is half of the job's loss. A job with a spare has its leader there.
+
+| Tried | Result |
+|---|---|
+| Sounding in the heartbeat's own wake, and not on a timer | 24 machines were held for 148 ms in 15 s, against 107 and 123. One trial; not committed |
+| The same, and a leader with one thread | 212 ms |
+| Reading all heartbeats 16 ms after the beat, and all answers after 32, with the sockets' low-water marks raised meanwhile (b3c3cda2) | On 96: 1.3, 1.4 and 1.7%, against 1.0, 0.9 and 1.3. On 24: 0.7 to 1.1 against 0.8 to 1.0. Taken out |
+
+We had expected the third to halve the cost. It makes three moments of one and adds a wake to each node, which may be why it lost; we did not trace that. **Idle agents cost what they did.**
+
+## One machine
+These are three turns on 32 cores, with the shapes of the performance page. **The target of 0.35% is missed, and the total shows no gain.**
+
+| | 0.7.0 | Now |
+|---|---|---|
+| Lost with the drain resting, % | 0.66, 0.61, 0.56 | 0.77, 0.58, 0.52 |
+| A first save's slowdown, ms | 835, 598, 530 | 436, 399, 383 |
+| A later save's | 803, 591, 709 | 1,265, 841, 562 |
+| Its seconds to saved | 13, 6.8, 20 | 21, 23, 20 |
+| The agents' memory, in states | 1.09 to 1.10 | 1.16 |
+
+In these turns the shared disk was slow in all of this build's later saves. Those outlast their march, which is only 10 s here, since the benchmark's two calls are 13 s apart.
+
+## The plan
+It prices a save by the march's beats, and no longer multiplies that by the slowest node's pace. The power for idle agents and the drain went from 0.65 to 0.55, to suit these runs.
+At 1 ms it gives 1.2, 1.7 and 2.5% with the drain resting, where the means were 1.0, 1.8 and 2.5. That is a fit and no check, and it uses doctor's rates from the earlier machines.

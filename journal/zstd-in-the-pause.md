@@ -26,4 +26,7 @@ So where a burst holds up the job, zstd is tried only if the samples promise a t
 The price is the fifth row: a field that the lanes already shrink tenfold is left at that. Nodes with no disk keep the old rule, since their copies take memory. So does all work that no job waits for.
 To drop zstd altogether would lose most of the gain on copied levels and on text, and was not built.
 
-**What is not shown.** We do not know that FESOM2's state meets this cliff. State that packs less also has more bytes to send, and [open water](an-even-beat.md#other-state-bindings-and-peers) alone took 2.7 s for a GiB.
+With the mesh of `test/measure/mesh.py` on 28 quiet cores, three turns gave a pause of 570, 560 and 517 ms in 0.7.0, and of 378, 341 and 307 now. The agents took 3.4, 3.3 and 2.9 s for a GiB, and now 2.5, 2.2 and 2.2.
+That build also has [the march](a-march.md). The mesh packs 1.84 times, where it packed 1.86.
+
+**What is not shown.** We made that mesh after we had found the cliff. We do not know that FESOM2's state meets this cliff. State that packs less also has more bytes to send, and [open water](an-even-beat.md#other-state-bindings-and-peers) alone took 2.7 s for a GiB.
