@@ -94,7 +94,7 @@ Groups of 4, 24 and 96 machines ran at once, each with three turns of this build
 The pauses were 0.43 to 0.64 s against 0.43 to 0.47, and on 4 and 24 machines they were no longer than 0.7.0's. By wall time a checkpoint costs the median machine 3.1 to 3.2 s in both builds, since that counts the tunnel and no waiting for others.
 
 **A save costs four times what it takes from each core of the worst machine,** where the target was twice. It is about twice the time for which that machine alone is held.
-On 24 machines, about four tenths of the loss lay in the 16 ms of the beats, and a quarter in the 23 ms after them, in which workers that had lost their cores came back to go to sleep. Another quarter was the first second. A twentieth lay anywhere else.
+On 24 machines, about four tenths of the loss lay in the 16 ms of the beats, and a quarter in the 23 ms after them. We take that for workers that had lost their cores, or that a host had stopped. Another quarter was the first second, and an eighth lay anywhere else.
 The slowest link sets the number of beats, and one beat costs 96 machines about 40 ms.
 
 ## Idle agents, which are now the largest part
@@ -119,7 +119,7 @@ These are three turns on 32 cores, with the shapes of the performance page. **Th
 | Its seconds to saved | 13, 6.8, 20 | 21, 23, 20 |
 | The agents' memory, in states | 1.09 to 1.10 | 1.16 |
 
-In these turns the shared disk was slow in all of this build's later saves. Those outlast their march, which is only 10 s here, since the benchmark's two calls are 13 s apart.
+We take the long saves for the shared disk, which at times falls to 0.5 GB/s, but did not record its counters. All of this build's later saves were long, and we have not ruled out that it brings that on. Those outlast their march, which is only 10 s here, since the benchmark's two calls are 13 s apart.
 
 ## The plan
 It prices a save by the march's beats, and no longer multiplies that by the slowest node's pace. The power for idle agents and the drain went from 0.65 to 0.55, to suit these runs.
