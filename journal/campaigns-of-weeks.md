@@ -12,7 +12,7 @@ The ranks are goroutines, so the C library is not in it. Nor are Slurm, the guar
 
 ## The judges
 
-The history checker judges the promises. `judge_test.go` judges progress: how much work the store lacks, whether every month reaches it, whether a required call is skipped or a launch repeated without a fault, and how much of an allocation is lost or left unused. Its bounds are sums of drains, and they are loose: the store may lack 3.5 hours of work, and more after a failure or an outage. `plant.sh` plants three bugs, which the short campaigns of the CI catch.
+The history checker judges the promises. `judge_test.go` judges progress: how much work the store lacks, whether every month reaches it, whether a required call is skipped or a launch repeated without a fault, and how much of an allocation is lost or left unused. Its bounds are sums of drains, and they are loose: the store may lack 3.5 hours of work, and more after a failure or an outage. `plant.sh` plants three bugs. A short campaign has caught each, but missed one on another run, since a seed does not fix the agents' races. So the CI puts them to unit tests, and `CAMPAIGNS=1` to the campaigns.
 
 ## What they found
 

@@ -8,6 +8,6 @@ A model found it, in every [campaign](../campaigns-of-weeks.md) with a second al
 
 **Fix.** The leader counts the tasks that read ahead as the restore's progress.
 
-**Test.** `TestCampaignWithChecks` in `internal/lab/hours`, with the planted bug `reading-ahead-is-silence`.
+**Test.** `TestReadingAheadIsProgressOfTheRestoreThatWaitsForIt`, with the planted bug `reading-ahead-is-silence` in `internal/lab/hours`.
 
 **Cost.** None.

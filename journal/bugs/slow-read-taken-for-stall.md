@@ -8,6 +8,6 @@ A model saw it once at 48 kB/s, and the [campaigns](../campaigns-of-weeks.md) re
 
 **Fix.** Checks and restores also count what has come of the next chunk. That is capped at one chunk, so tries that fail are no progress for long.
 
-**Test.** `TestCampaignWithChecks` in `internal/lab/hours`, with the planted bug `slow-read-is-a-stall`.
+**Test.** `TestAReadMovesWithinAChunkButItsRetriesDoNotForEver`, with the planted bug `slow-read-is-a-stall` in `internal/lab/hours`.
 
 **Cost.** None.

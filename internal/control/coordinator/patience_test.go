@@ -38,3 +38,19 @@ func TestADrainThatWasLeftForRoomIsNotFollowedUntilTheReadBackEnds(t *testing.T)
 	require.Empty(t, tasksOfKind(r.s, pb.Task_CHECK_STORE))
 	require.NotEmpty(t, tasksOfKind(r.s, pb.Task_DRAIN))
 }
+
+func TestReadingAheadIsProgressOfTheRestoreThatWaitsForIt(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	run.Connected = 0
+	s.readAhead("c")
+	s.ups[0].Report.Runs = nil
+	s.launch("run2").Rounds = []*pb.RoundReport{{}}
+	require.NotEmpty(t, s.guesses())
+	before, stage := s.c.restores.Progress().Bytes(), tasksOfKind(s, pb.Task_STAGE)[0]
+	s.ups[stage.Node.Session()-1].Report.Tasks = []*pb.TaskReport{{Id: stage.ID(), BytesDone: 7}}
+	s.pass(time.Minute)
+	require.Equal(t, before+7, s.c.restores.Progress().Bytes())
+}
