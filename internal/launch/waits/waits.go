@@ -13,8 +13,6 @@ const (
 	PollEvery = timing.Soon
 	// PollPerNode slows the polls of a large cluster, whose status costs its leader more.
 	PollPerNode = 100 * time.Microsecond
-	// AllAskPerNode takes its place where every node asks.
-	AllAskPerNode = 100 * PollPerNode
 	// CalmEvery is rare, since each poll interrupts the ranks beside the leader and this process.
 	CalmEvery = 5 * time.Second
 	// LookEvery spaces the looks that cost more than a poll, and that no recovery waits for.
@@ -79,8 +77,6 @@ const (
 	MaxMargin = 2 * time.Minute
 	// KeepersGrace lets keepers that stand by find a new leader, and offer themselves again.
 	KeepersGrace = 3 * AskTimeout
-	// LauncherLost is how long the agents hear nothing of `kedge run` before they end its job. It has missed six beats by then.
-	LauncherLost = 6 * CalmEvery
 	// OustWait lets a `kedge run` that has lost its agents see that another has the job, and end its own.
 	OustWait = CalmEvery + AskTimeout + 2*TermGrace
 )
