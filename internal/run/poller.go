@@ -25,6 +25,7 @@ type poller struct {
 	last    *pb.Status            // and that answer
 	drained bool                  // the store had all that was due, by the last answer that could tell
 	found   chan *operator.Client // set while a search is under way
+	errand  bool                  // as in pb.Launcher
 	guest   bool                  // the job may be with another allocation, so this process does not supervise it
 
 	mu    sync.Mutex // for those who do not poll
@@ -49,7 +50,7 @@ type poller struct {
 
 // anew returns a poller that has heard nothing, but keeps this one's way to the leader.
 func (p *poller) anew() *poller {
-	return &poller{store: p.store, name: p.name, own: p.own, client: p.client, started: p.started, nodes: p.nodes, watches: p.watches, lastSet: p.lastSet}
+	return &poller{store: p.store, name: p.name, own: p.own, client: p.client, started: p.started, nodes: p.nodes, watches: p.watches, errand: p.errand, lastSet: p.lastSet}
 }
 
 // seen is last, for any goroutine.
@@ -139,7 +140,7 @@ func search(ctx context.Context, store string, found chan<- *operator.Client) {
 
 // question asks for the status, and says how the launcher stands.
 func (p *poller) question() *pb.Command {
-	launcher := &pb.Launcher{Name: p.name, AgeMs: time.Since(p.started).Milliseconds(), Watches: p.watches, Exam: p.exam, Blames: p.blames, Nodes: uint32(max(0, p.nodes)),
+	launcher := &pb.Launcher{Name: p.name, AgeMs: time.Since(p.started).Milliseconds(), Watches: p.watches, Errand: p.errand, Exam: p.exam, Blames: p.blames, Nodes: uint32(max(0, p.nodes)),
 		FailedRun: p.failed.Run, Failure: strings.ToValidUTF8(p.failed.Cause, "?"), FailuresInARow: uint32(p.failed.InARow),
 		Launch: p.launch, LaunchAgeMs: time.Since(cmp.Or(p.changed, p.started)).Milliseconds()}
 	if launcher.LastDrainMs = p.lastDrain.Milliseconds(); !p.stopsBy.IsZero() {

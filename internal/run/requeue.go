@@ -51,7 +51,7 @@ func (e *ender) requeue(ctx context.Context, reason string, pause time.Duration)
 	}
 	// Slurm may end this process before the caller can report anything.
 	r.emit(Event{Kind: "requeue", Text: "requeueing the Slurm job: " + reason})
-	err := r.slurmJob.Load().Requeue(ctx, patience(&r.Config, r.emit))
+	err := r.slurmJob.Load().Requeue(ctx, patience(&r.Config, r.emit), pause)
 	if errors.Is(err, slurm.ErrCancelled) {
 		r.emit(Event{Kind: "requeue", Text: err.Error()})
 	} else if err == nil && r.chain != nil {

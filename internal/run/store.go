@@ -38,6 +38,10 @@ func (r *runner) runOnceStoreAnswers(ctx context.Context, way entrance) (Result,
 					continue
 				case holderEnding:
 					return Result{Outcome: Stopped, Cause: ending.Outage, Reason: "the last `kedge run` of this job is ending, and its agents have yet to leave"}, nil
+				case holderErrand:
+					if result.Place = ending.Here; r.job().Queues() {
+						return Result{Outcome: Stopped, Cause: ending.Outage, Reason: "an operator's command has the job's store"}, nil
+					}
 				}
 				return result, err
 			} else if errors.Is(err, errAfresh) || errors.Is(err, errServed) && time.Now().Before(until) {

@@ -25,7 +25,8 @@ type holder int
 const (
 	holderRuns holder = iota
 	holderEnding
-	holderGone // with its agents
+	holderGone   // with its agents
+	holderErrand // so nothing goes on with the job
 )
 
 // awaitWindUp waits for one that has died or been told to stop, for as long as its agents get on. It returns as soon as that one shows that it goes on.
@@ -45,11 +46,15 @@ func awaitWindUp(ctx context.Context, r *runner) holder {
 		unheard := time.Duration(status.UnsupervisedMs) * time.Millisecond
 		lives, limit, wait := status.Supervised && unheard < time.Since(began), max(r.NodeWait, 2*waits.StillLimit), ""
 		switch {
+		case status.Supervised && status.Errand && !r.isErrand() && !facts.IsStopping(status) && (lives || state == holderErrand):
+			if state, wait = holderErrand, "an operator's command has the job's store, so waiting for it"; !r.job().Queues() || time.Since(began) > r.NodeWait {
+				return state
+			}
 		case facts.IsStopping(status):
 			state, limit, wait = holderEnding, max(limit, r.StopWait), "the last `kedge run` of this job is stopping, so waiting for its last drain"
 		case slurm.JobOf(status.Allocation) != "" && r.inSlurm() && (status.Allocation == ended || !mayRun(ctx, status.Allocation)):
 			state, ended, wait = holderEnding, status.Allocation, "Slurm has ended "+status.Allocation+", so waiting for its last agents to leave"
-		case lives || slurm.JobOf(status.Allocation) != "": // whose guards stand in for a `kedge run` that is lost
+		case lives || slurm.JobOf(status.Allocation) != "" && !status.Errand: // whose guards stand in for a `kedge run` that is lost
 			return holderRuns
 		case !status.Supervised:
 			state, wait = holderEnding, "the last `kedge run` of this job has gone, so waiting for its agents to end its ranks, drain and leave"
@@ -86,7 +91,8 @@ func goesOnWithout(ctx context.Context, c *Config) bool {
 	ctx, cancel := context.WithTimeout(ctx, waits.PostTimeout)
 	defer cancel()
 	if isSupervised(ctx, &job) {
-		return !facts.IsStopping(peek(ctx, job.Store))
+		status := peek(ctx, job.Store)
+		return !facts.IsStopping(status) && !status.GetErrand()
 	} else if slurm.Inside() || !c.Requeue && !c.Chain {
 		return false
 	}

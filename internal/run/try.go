@@ -49,7 +49,7 @@ func (t *try) launchPrefix() string { return rankenv.LaunchPrefix + t.name }
 
 // run makes one try.
 func (r *runner) run(ctx context.Context, way entrance) (Result, error) {
-	r.try = &try{entrance: way, poller: &poller{store: r.Store, name: strings.ToLower(rand.Text()[:10]), started: time.Now(), watches: r.watching()}}
+	r.try = &try{entrance: way, poller: &poller{store: r.Store, name: strings.ToLower(rand.Text()[:10]), started: time.Now(), watches: r.watching(), errand: r.isErrand()}}
 	if result, err := r.openSite(ctx); result != nil || err != nil {
 		return *cmp.Or(result, &Result{}), err
 	}

@@ -523,6 +523,7 @@ type Launcher struct {
 	LaunchAgeMs    int64                  `protobuf:"varint,221,opt,name=launch_age_ms,json=launchAgeMs,proto3" json:"launch_age_ms,omitempty"`            // since that last changed
 	LeftMs         int64                  `protobuf:"varint,520,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`                             // until its deadline, or 0 if it has none
 	LastDrainMs    int64                  `protobuf:"varint,521,opt,name=last_drain_ms,json=lastDrainMs,proto3" json:"last_drain_ms,omitempty"`            // what it would allow for its last drain
+	Errand         bool                   `protobuf:"varint,530,opt,name=errand,proto3" json:"errand,omitempty"`                                           // it runs an operator's command, and no model
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -660,6 +661,13 @@ func (x *Launcher) GetLastDrainMs() int64 {
 		return x.LastDrainMs
 	}
 	return 0
+}
+
+func (x *Launcher) GetErrand() bool {
+	if x != nil {
+		return x.Errand
+	}
+	return false
 }
 
 type Answer struct {
@@ -994,7 +1002,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x05Stage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\x05ranks\x18\x02 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x12\n" +
-	"\x04slot\x18\x03 \x01(\rR\x04slot\"\xbf\x03\n" +
+	"\x04slot\x18\x03 \x01(\rR\x04slot\"\xd8\x03\n" +
 	"\bLauncher\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12\x1d\n" +
 	"\n" +
@@ -1012,7 +1020,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x06launch\x18\xdc\x01 \x01(\tR\x06launch\x12#\n" +
 	"\rlaunch_age_ms\x18\xdd\x01 \x01(\x03R\vlaunchAgeMs\x12\x18\n" +
 	"\aleft_ms\x18\x88\x04 \x01(\x03R\x06leftMs\x12#\n" +
-	"\rlast_drain_ms\x18\x89\x04 \x01(\x03R\vlastDrainMs\"\xa7\x02\n" +
+	"\rlast_drain_ms\x18\x89\x04 \x01(\x03R\vlastDrainMs\x12\x17\n" +
+	"\x06errand\x18\x92\x04 \x01(\bR\x06errand\"\xa7\x02\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +

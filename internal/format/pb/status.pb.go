@@ -9,12 +9,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -125,6 +124,7 @@ type Status struct {
 	StoreSilentMs    int64                  `protobuf:"varint,151,opt,name=store_silent_ms,json=storeSilentMs,proto3" json:"store_silent_ms,omitempty"`          // for this long the store has not answered, if that is longer than a busy one takes
 	StoreFreeBytes   *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"`  // added by the command that asked; unset if the store cannot tell
 	Supervised       bool                   `protobuf:"varint,180,opt,name=supervised,proto3" json:"supervised,omitempty"`                                       // a `kedge run` has lately asked for the status
+	Errand           bool                   `protobuf:"varint,530,opt,name=errand,proto3" json:"errand,omitempty"`                                               // the last to do so runs an operator's command, and no model
 	Allocation       string                 `protobuf:"bytes,140,opt,name=allocation,proto3" json:"allocation,omitempty"`                                        // that has the job
 	WithKeepers      bool                   `protobuf:"varint,820,opt,name=with_keepers,json=withKeepers,proto3" json:"with_keepers,omitempty"`                  // that allocation is one of keepers
 	Successors       []*Successor           `protobuf:"bytes,141,rep,name=successors,proto3" json:"successors,omitempty"`                                        // by name
@@ -512,6 +512,13 @@ func (x *Status) GetStoreFreeBytes() int64 {
 func (x *Status) GetSupervised() bool {
 	if x != nil {
 		return x.Supervised
+	}
+	return false
+}
+
+func (x *Status) GetErrand() bool {
+	if x != nil {
+		return x.Errand
 	}
 	return false
 }
@@ -2316,7 +2323,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\vblame.proto\x1a\rendings.proto\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xcd\x12\n" +
+	"node.proto\x1a\rlisting.proto\x1a\x0ftimesheet.proto\"\xe6\x12\n" +
 	"\x06Status\x12\x1f\n" +
 	"\n" +
 	"regrouping\x18\xec\x04 \x01(\bR\n" +
@@ -2383,7 +2390,8 @@ const file_status_proto_rawDesc = "" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x01R\x0estoreFreeBytes\x88\x01\x01\x12\x1f\n" +
 	"\n" +
 	"supervised\x18\xb4\x01 \x01(\bR\n" +
-	"supervised\x12\x1f\n" +
+	"supervised\x12\x17\n" +
+	"\x06errand\x18\x92\x04 \x01(\bR\x06errand\x12\x1f\n" +
 	"\n" +
 	"allocation\x18\x8c\x01 \x01(\tR\n" +
 	"allocation\x12\"\n" +

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"regexp"
@@ -26,11 +27,16 @@ func commandEnv() []string {
 }
 
 func commandIn(ctx context.Context, dir string, env []string, name string, args ...string) (string, error) {
+	return commandWith(ctx, dir, env, nil, name, args...)
+}
+
+func commandWith(ctx context.Context, dir string, env []string, input io.Reader, name string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, waits.CommandTimeout)
 	defer cancel()
 	var complaint bytes.Buffer
 	cmd := exec.CommandContext(ctx, name, args...)
 	cmd.Dir, cmd.Env, cmd.Stderr, cmd.WaitDelay = dir, env, &complaint, waits.TermGrace // a site's wrapper may leave a child
+	cmd.Stdin = input
 	out, err := cmd.Output()
 	if err != nil {
 		err = cmp.Or(ctx.Err(), err)

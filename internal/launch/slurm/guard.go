@@ -197,7 +197,7 @@ var ErrUnrequeueable = errors.New("the Slurm job may not be requeued")
 
 // RequeueAfter is how a guard requeues its job, which is not to start before a pause.
 func RequeueAfter(ctx context.Context, pause time.Duration) error {
-	err := requeueWith(ctx, 0, Patience{Limit: waits.StillLimit})
+	err := requeueWith(ctx, 0, Patience{Limit: waits.StillLimit}, pause)
 	if err == nil {
 		Postpone(ctx, pause)
 	} else if unrequeueable.MatchString(err.Error()) {

@@ -39,7 +39,7 @@ read -r restarts hosts <answers; sed -i 1d answers
 			t.Setenv("SLURM_JOB_ID", "7")
 			t.Setenv("SLURM_RESTART_COUNT", "1")
 			t.Setenv("SLURMD_NODENAME", "n3")
-			guardFor(t.Context(), "n0", listen(strings.NewReader("\n"), nil), time.Millisecond, requeue)
+			guardFor(t.Context(), "n0", listen(strings.NewReader("\n"), nil), time.Millisecond, func(ctx context.Context) error { return requeue(ctx, 0) })
 
 			left, err := os.ReadFile("answers")
 			require.NoError(t, err)

@@ -138,8 +138,12 @@ const leastDeferral = 3 * time.Minute
 // Postpone keeps this job, which has been requeued, from starting for a while.
 func Postpone(ctx context.Context, while time.Duration) {
 	if while > leastDeferral {
-		updateRequeued(ctx, fmt.Sprint("StartTime=now+", int(while.Seconds())))
+		updateRequeued(ctx, startAfter(while))
 	}
+}
+
+func startAfter(while time.Duration) string {
+	return fmt.Sprint("StartTime=now+", int(while.Seconds()))
 }
 
 // Defer is Postpone, and also keeps it from the holder's nodes if it has had some of those.

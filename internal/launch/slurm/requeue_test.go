@@ -41,11 +41,23 @@ case $a in [0-9]*) printf 'JobId=7 JobName=x\n JobState=%s Reason=%s Restarts=%s
 			t.Setenv("SLURM_JOB_ID", "7")
 			t.Setenv("PATH", dir+string(filepath.ListSeparator)+os.Getenv("PATH"))
 			t.Setenv("SLURM_RESTART_COUNT", "1")
-			err := requeueWith(t.Context(), 160, Patience{Limit: time.Hour, pause: time.Nanosecond})
+			err := requeueWith(t.Context(), 160, Patience{Limit: time.Hour, pause: time.Nanosecond}, 0)
 			require.Equal(t, c.fails, err != nil && !errors.Is(err, ErrCancelled), err)
 			left, err := os.ReadFile("answers")
 			require.NoError(t, err)
 			require.Equal(t, "unasked\n", string(left))
 		})
 	}
+}
+
+func TestAPauseIsSetByTheProcessThatRequeues(t *testing.T) {
+	dir := t.TempDir()
+	t.Chdir(dir)
+	require.NoError(t, os.WriteFile("scontrol", []byte("#!/bin/sh\n{ echo started; cat; } >>calls\n"), 0o700))
+	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))
+	t.Setenv("SLURM_JOB_ID", "7")
+	require.NoError(t, requeue(t.Context(), 5*time.Minute))
+	calls, err := os.ReadFile("calls")
+	require.NoError(t, err)
+	require.Equal(t, "started\nrequeue 7\nupdate JobId=7 StartTime=now+300\n", string(calls))
 }

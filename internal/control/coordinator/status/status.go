@@ -120,6 +120,7 @@ func (rp *Reporter) Status(brief bool) *pb.Status {
 		Run: rp.runStatus(), Drain: rp.work.DrainStatus(), Totals: proto.CloneOf(rp.cat.Totals), Settings: rp.term.Settings(), IntervalMs: rp.attempts.Interval().Milliseconds(),
 	}
 	s.OnlyDrainFails = s.StoreError != rp.term.StoreError()
+	s.Errand = rp.clock.ForErrand()
 	s.Timesheet, s.StoreSilentMs = rp.clock.Sheet(), rp.storeLog.Silence().Milliseconds()
 	s.TooFewNodes, s.Regrouping = rp.fleet.Blocker() != "", rp.triage.Regrouping()
 	if s.Waiting == "" && !rp.cat.Recalled {
