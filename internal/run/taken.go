@@ -65,7 +65,8 @@ func awaitWindUp(ctx context.Context, r *runner) holder {
 			said = wait
 			r.emit(Event{Kind: "wait", Text: wait})
 		}
-		if windup.IsAbandoned(status) && status.TooFewNodes && status.HaltUnixMs == 0 && ended == "" { // to run the job again is the user's word too
+		hindered := status.TooFewNodes || headway.Still(time.Now(), began) > waits.StillLimit
+		if windup.IsAbandoned(status) && hindered && status.HaltUnixMs == 0 && ended == "" { // to run the job again is the user's word too
 			limited, cancel := context.WithTimeout(ctx, waits.AskTimeout)
 			_ = reach.Ask(limited, r.Store, &pb.Command{Verb: pb.Command_HALT}) // it is repeated until the status shows it
 			cancel()

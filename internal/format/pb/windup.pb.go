@@ -137,6 +137,7 @@ type Leaving struct {
 	RopeLost      bool                   `protobuf:"varint,1,opt,name=rope_lost,json=ropeLost,proto3" json:"rope_lost,omitempty"` // its connection to `kedge run` is cut or silent
 	Abandoned     bool                   `protobuf:"varint,2,opt,name=abandoned,proto3" json:"abandoned,omitempty"`               // a leader has told it so, which the next need not find out again
 	Stuck         bool                   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`                       // from the leader's own agent: the last drain has long stood still
+	Forgone       bool                   `protobuf:"varint,4,opt,name=forgone,proto3" json:"forgone,omitempty"`                   // with stuck: what is left is out of reach, and the user has halted the job
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,12 +193,20 @@ func (x *Leaving) GetStuck() bool {
 	return false
 }
 
+func (x *Leaving) GetForgone() bool {
+	if x != nil {
+		return x.Forgone
+	}
+	return false
+}
+
 // WindUp is the leader's answer. All nodes get it while any is leaving.
 type WindUp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Launcher      WindUp_Launcher        `protobuf:"varint,1,opt,name=launcher,proto3,enum=kedge.WindUp_Launcher" json:"launcher,omitempty"`
 	Work          WindUp_Work            `protobuf:"varint,2,opt,name=work,proto3,enum=kedge.WindUp_Work" json:"work,omitempty"`
-	Stuck         bool                   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"` // as in Leaving
+	Stuck         bool                   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`     // as in Leaving
+	Forgone       bool                   `protobuf:"varint,6,opt,name=forgone,proto3" json:"forgone,omitempty"` // likewise
 	Leader        string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	DurableStep   *int64                 `protobuf:"varint,5,opt,name=durable_step,json=durableStep,proto3,oneof" json:"durable_step,omitempty"` // the newest, once the job has no ranks
 	unknownFields protoimpl.UnknownFields
@@ -255,6 +264,13 @@ func (x *WindUp) GetStuck() bool {
 	return false
 }
 
+func (x *WindUp) GetForgone() bool {
+	if x != nil {
+		return x.Forgone
+	}
+	return false
+}
+
 func (x *WindUp) GetLeader() string {
 	if x != nil {
 		return x.Leader
@@ -273,15 +289,17 @@ var File_windup_proto protoreflect.FileDescriptor
 
 const file_windup_proto_rawDesc = "" +
 	"\n" +
-	"\fwindup.proto\x12\x05kedge\"Z\n" +
+	"\fwindup.proto\x12\x05kedge\"t\n" +
 	"\aLeaving\x12\x1b\n" +
 	"\trope_lost\x18\x01 \x01(\bR\bropeLost\x12\x1c\n" +
 	"\tabandoned\x18\x02 \x01(\bR\tabandoned\x12\x14\n" +
-	"\x05stuck\x18\x03 \x01(\bR\x05stuck\"\xcc\x02\n" +
+	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x18\n" +
+	"\aforgone\x18\x04 \x01(\bR\aforgone\"\xe6\x02\n" +
 	"\x06WindUp\x122\n" +
 	"\blauncher\x18\x01 \x01(\x0e2\x16.kedge.WindUp.LauncherR\blauncher\x12&\n" +
 	"\x04work\x18\x02 \x01(\x0e2\x12.kedge.WindUp.WorkR\x04work\x12\x14\n" +
-	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x16\n" +
+	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x18\n" +
+	"\aforgone\x18\x06 \x01(\bR\aforgone\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12&\n" +
 	"\fdurable_step\x18\x05 \x01(\x03H\x00R\vdurableStep\x88\x01\x01\";\n" +
 	"\bLauncher\x12\v\n" +

@@ -56,7 +56,7 @@ func (d *decider) take(why cause, heard cluster.Heard, elapsed time.Duration) bo
 		return true
 	case heard.Ranks, hasRanks(d.word):
 	case d.notifies && d.word.GetLauncher() == pb.WindUp_IN_DOUBT && !d.abandoned:
-	case d.word.GetWork() == pb.WindUp_IDLE, d.word.GetStuck() && !d.diskless && why != signalled: // the disks keep the copies
+	case d.word.GetWork() == pb.WindUp_IDLE, d.word.GetStuck() && (!d.diskless || d.word.Forgone) && why != signalled: // the disks keep the copies
 		if d.spared == nil {
 			d.spared = new(time.Duration)
 		} else {

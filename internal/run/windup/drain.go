@@ -2,9 +2,11 @@ package windup
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -18,14 +20,17 @@ import (
 type lastDrain struct {
 	store  string
 	cancel context.CancelFunc // nil unless it is under way
-	stuck  *atomic.Bool
+	found  *findings
 }
+
+// findings are as in pb.Leaving.
+type findings struct{ stuck, forgone atomic.Bool }
 
 func (l *lastDrain) start(ctx context.Context) {
 	if l.cancel == nil {
 		ctx, l.cancel = context.WithCancel(ctx)
-		l.stuck = new(atomic.Bool)
-		go follow(ctx, l.store, l.stuck)
+		l.found = new(findings)
+		go follow(ctx, l.store, l.found)
 	}
 }
 
@@ -36,10 +41,13 @@ func (l *lastDrain) stop() {
 	}
 }
 
-func (l *lastDrain) isStuck() bool { return l.cancel != nil && l.stuck.Load() }
+func (l *lastDrain) standing() (stuck, forgone bool) {
+	stuck = l.cancel != nil && l.found.stuck.Load()
+	return stuck, stuck && l.found.forgone.Load()
+}
 
 // follow keeps a request for the drain open, and notes whether that has long stood still.
-func follow(ctx context.Context, store string, stuck *atomic.Bool) {
+func follow(ctx context.Context, store string, found *findings) {
 	var headway facts.Headway
 	var asking atomic.Bool
 	began, looked := time.Now(), time.Now()
@@ -49,14 +57,24 @@ func follow(ctx context.Context, store string, stuck *atomic.Bool) {
 			began = time.Now()
 		}
 		headway.Update(time.Now(), status)
-		stuck.Store(headway.Still(time.Now(), began) > waits.StillLimit)
+		found.stuck.Store(headway.Still(time.Now(), began) > waits.StillLimit)
 		if status != nil && !asking.Swap(true) {
 			go func() {
 				defer asking.Store(false)
-				_ = reach.Ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true, Last: !status.Supervised}) // the orders show whether it has worked
+				err := reach.Ask(ctx, store, &pb.Command{Verb: pb.Command_DRAIN, Wait: true, Last: !status.Supervised})
+				found.forgone.Store(isForgone(err, reach.StatusWithin(ctx, store, timing.StoreRead)))
 			}()
 		}
 	}
+}
+
+// isForgone reports whether a drain has brought the store all that is in reach, and the user has given the word to do without the rest.
+func isForgone(answer error, after *pb.Status) bool {
+	outOfReach := errcode.CodeOf(answer) == errcode.Lost || errcode.CodeOf(answer) == errcode.Unreachable
+	drainable := slices.ContainsFunc(after.GetCheckpoints(), func(c *pb.CheckpointInfo) bool {
+		return c.Whole && c.State == pb.StateSaved && (c.Pinned || c.Owed || c.Id == after.Choice)
+	})
+	return outOfReach && facts.Tells(after) && after.HaltUnixMs != 0 && !after.Supervised && !drainable
 }
 
 // tell is the last word of the leader's agent.

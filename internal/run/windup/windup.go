@@ -63,7 +63,8 @@ func (a Agent) windUp(ctx context.Context, cause func() cause) bool {
 		} else {
 			drain.stop()
 		}
-		a.Departure.Ask(&pb.Leaving{RopeLost: why != signalled, Abandoned: d.abandoned, Stuck: drain.isStuck()})
+		stuck, forgone := drain.standing()
+		a.Departure.Ask(&pb.Leaving{RopeLost: why != signalled, Abandoned: d.abandoned, Stuck: stuck, Forgone: forgone})
 		select {
 		case <-ctx.Done():
 			return true

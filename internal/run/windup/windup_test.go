@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/cluster"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/waits"
@@ -43,6 +44,8 @@ func TestNoAgentLeavesWhileItHasRanksAndASession(t *testing.T) {
 func TestWhenAnAgentWithNoRanksLeaves(t *testing.T) {
 	stuck := told(pb.WindUp_LOST, pb.WindUp_DRAIN)
 	stuck.WindUp.Stuck = true
+	forgone := told(pb.WindUp_LOST, pb.WindUp_DRAIN)
+	forgone.WindUp.Stuck, forgone.WindUp.Forgone = true, true
 	for name, c := range map[string]struct {
 		decider   decider
 		why       cause
@@ -63,6 +66,7 @@ func TestWhenAnAgentWithNoRanksLeaves(t *testing.T) {
 		"lost, with too few nodes":       {why: silent, heard: told(pb.WindUp_LOST, pb.WindUp_UNKNOWN), after: -1},
 		"stuck, with a disk":             {why: cut, heard: stuck, after: settleWait},
 		"stuck, with no disk":            {decider: decider{diskless: true}, why: cut, heard: stuck, after: -1},
+		"forgone, with no disk":          {decider: decider{diskless: true}, why: cut, heard: forgone, after: settleWait},
 		"signalled, and the job is idle": {why: signalled, heard: told(pb.WindUp_PRESENT, pb.WindUp_IDLE), after: settleWait},
 	} {
 		require.Equal(t, c.after, endsAfter(&c.decider, c.why, c.heard, !c.noSession), name)
@@ -79,4 +83,13 @@ func TestALaterLeaderDoesNotUndoThatTheJobIsAbandoned(t *testing.T) {
 	require.True(t, d.take(silent, told(pb.WindUp_IN_DOUBT, pb.WindUp_UNKNOWN), time.Second))
 	require.False(t, woken.take(silent, told(pb.WindUp_PRESENT, pb.WindUp_IDLE), time.Second))
 	require.False(t, woken.abandoned, "a `kedge run` that asks again does")
+}
+
+func TestOnlyTheUsersWordForgoesCopiesInMemory(t *testing.T) {
+	stranded := errcode.New(errcode.Unreachable, "no whole copy is in reach")
+	halted := func(kept ...*pb.CheckpointInfo) *pb.Status { return &pb.Status{HaltUnixMs: 1, Checkpoints: kept} }
+	require.True(t, isForgone(stranded, halted(&pb.CheckpointInfo{Id: 2, State: pb.StateSaved})))
+	require.False(t, isForgone(stranded, &pb.Status{}))
+	require.False(t, isForgone(stranded, nil))
+	require.False(t, isForgone(stranded, halted(&pb.CheckpointInfo{Id: 2, State: pb.StateSaved, Whole: true, Pinned: true})))
 }

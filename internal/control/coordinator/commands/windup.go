@@ -40,7 +40,8 @@ func (d *Desk) stepWindUp(answered bool) {
 	if a := departures.Answer; a.Launcher == pb.WindUp_LOST && a.Work == pb.WindUp_IDLE && departures.DonorHolds() {
 		a.Work = pb.WindUp_DRAIN
 	}
-	departures.Answer.DurableStep, departures.Answer.Stuck = d.windUp.step, departures.Stuck()
+	departures.Answer.DurableStep = d.windUp.step
+	departures.Answer.Stuck, departures.Answer.Forgone = departures.Own().GetStuck(), departures.Own().GetForgone()
 }
 
 // judgeLauncher takes two witnesses. Ropes may have been reset by a firewall, and a `kedge run` that lives asks nothing while it waits for a hung store.

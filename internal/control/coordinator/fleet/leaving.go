@@ -23,8 +23,8 @@ func (d *Departures) Hear(n *Node, leaving *pb.Leaving) {
 	}
 }
 
-// Stuck reports whether the leader's own agent has given the last drain up.
-func (d *Departures) Stuck() bool { return d.leaving[d.fleet.Self()].GetStuck() }
+// Own returns the word of the leader's own agent, which follows the last drain, or nil.
+func (d *Departures) Own() *pb.Leaving { return d.leaving[d.fleet.Self()] }
 
 // Any reports whether a node is leaving.
 func (d *Departures) Any() bool { return len(d.leaving) > 0 }
