@@ -21,6 +21,7 @@ The CI runs `random-endings-requeue.sh`, `random-endings-chain.sh` and `random-e
 ## What they found
 
 - The guards were released before the requeue, and a first node that was set down in between ended a chain unseen. They now stay until `kedge run` exits.
+- A halt that was refused as too late was counted all the same, so the requeued job took itself for halted, and left unseen. It is no longer logged.
 - With a `--node-wait` shorter than `--restore-wait`, a chain that had lost its nodes gave each allocation up just before its leader would have gone on. The campaigns shorten both now, as the defaults have them in proportion.
 
 ## What was wrong with the driver

@@ -8,6 +8,6 @@ Script: `test/e2e/launch/cut-rope-meets-outage.sh`. A model found it.
 
 **Fix.** An agent [hears in its orders](../winding-up-by-orders.md) whether the job can spare it, which needs no store. It never leaves while it has ranks and a session. With no session, it takes a minute of silence.
 
-**Test.** The script, which now watches for 25 s. Release 0.7.0 fails it within that time. `TestNoAgentLeavesWhileItHasRanksAndASession` tries every word that a leader can send.
+**Test.** The script, which watches for longer than that minute. Release 0.7.0 fails it within 25 s. `TestNoAgentLeavesWhileItHasRanksAndASession` tries every word that a leader can send.
 
 **Cost.** An agent with a cut rope that misses the end of its cluster stays for a minute, where it used to leave at once.

@@ -40,6 +40,7 @@ func TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes(t *testing.T) {
 		}
 		lookAs(s, "one")
 		require.Contains(t, s.ask(&pb.Command{Verb: pb.Command_HALT}).Error, "too late")
+		require.Zero(t, s.ask(&pb.Command{Verb: pb.Command_STATUS}).Status.Halts, "a halt that has failed must stop nothing")
 		lookAs(s, "two")
 		require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_HALT}).Error)
 	}

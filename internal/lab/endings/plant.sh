@@ -1,5 +1,5 @@
 #!/bin/bash
-# Shows that the campaigns can fail. Each bug is planted in a scratch copy of one file, and a
+# Shows that the campaigns can fail. Each bug is planted in scratch copies of its files, and a
 # campaign must then end in the words that its line names. Needs root, and a tree that `make` has built.
 #
 #   internal/lab/endings/plant.sh [BUG...]
@@ -11,15 +11,20 @@ wanted=" $* " missed=0
 chmod 755 "$scratch" # the job is an ordinary user's
 cp -r build/{include,lib} "$scratch"
 
-# plant BUG CAMPAIGN WORDS FILE SED-SCRIPT
+# plant BUG CAMPAIGN WORDS FILES SED-SCRIPT. A bug is in several files if a second guard would hide it.
 plant() {
   [[ $wanted == "  " || $wanted == *" $1 "* ]] || return 0
-  sed "$5" "internal/$4" >"$scratch/planted.go"
-  if cmp -s "internal/$4" "$scratch/planted.go"; then
-    echo "$1 no longer applies to $4; update its line in $0" >&2
-    exit 2
-  fi
-  echo "{\"Replace\": {\"internal/$4\": \"$scratch/planted.go\"}}" >"$scratch/overlay.json"
+  local file copy replaced=
+  for file in $4; do
+    copy=$scratch/${file//\//-}
+    sed "$5" "internal/$file" >"$copy"
+    if cmp -s "internal/$file" "$copy"; then
+      echo "$1 no longer applies to $file; update its line in $0" >&2
+      exit 2
+    fi
+    replaced+="${replaced:+, }\"internal/$file\": \"$copy\""
+  done
+  echo "{\"Replace\": {$replaced}}" >"$scratch/overlay.json"
   go build -overlay "$scratch/overlay.json" -o "$scratch/bin/kedge" ./cmd/kedge
   PREFIX=$scratch bash "test/privileged/endings/random-endings-$2.sh" >"$scratch/out" 2>&1 || true
   if found=$(grep -m1 "^WRONG: .*$3" "$scratch/out"); then
@@ -30,6 +35,6 @@ plant() {
   fi
 }
 
-plant halt-is-requeued requeue "after a person has stopped" launch/ending/decide.go 's/^func (f Facts) byPerson() bool {/&\n\tif true {\n\t\treturn false\n\t}/'
+plant halt-is-requeued requeue "after a person has stopped" "launch/ending/decide.go run/try.go" 's/slurm.IsRequeueOf(halted)/false \&\& &/; s/^func (f Facts) byPerson() bool {/&\n\tif true {\n\t\treturn false\n\t}/'
 plant guards-sleep requeue "ended unseen" launch/slurm/guard.go 's/if word == ending.Cancelled ||/if true ||/'
 exit "$missed"

@@ -27,6 +27,8 @@ func (d *Desk) hearLauncher(launcher *pb.Launcher) {
 func (d *Desk) halt(supervising bool) (poll, error) {
 	event := &pb.Event{Kind: "halt"}
 	switch {
+	case d.requeuer != "" && !supervising: // and it is not counted, or the requeued job would take itself for halted
+		return nil, errTooLate
 	case d.cat.Running() != nil && d.runs.ConnectedRanks() > 0:
 		event.Detail = "run " + d.cat.Run.Id + " is advised to stop"
 		d.term.Log(&pb.Entry{Op: &pb.Entry_Halt{Halt: true}})
@@ -42,9 +44,6 @@ func (d *Desk) halt(supervising bool) (poll, error) {
 	d.term.Event(event)
 	if d.heedHalt(event); supervising {
 		return answer(&pb.Answer{}), nil
-	}
-	if d.requeuer != "" { // it is logged all the same, since it ends the agents of a `kedge run` that has died
-		return nil, errTooLate
 	}
 	return d.onceStoredOr(&pb.Answer{}), nil // a job can be halted while its store is down
 }
