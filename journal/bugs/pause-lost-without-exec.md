@@ -6,7 +6,7 @@ A model found it while it tested [the new endings](../one-ending.md).
 
 **Cause.** The requeue has Slurm end the script's shell, and all of its processes with it. A second `scontrol` had yet to set the pause.
 
-**Fix.** One `scontrol` now sends both requests. Slurm takes no time of start for a job that still runs, so they cannot be one request, and the race is only much shorter. With `exec` there is none.
+**Fix.** One `scontrol` now sends both requests. Slurm takes no time of start for a job that still runs, so they cannot be one request, and the race is only shorter: the finder's script still lost the pause at its 14th requeue. With `exec` there is none.
 
 **Test.** `TestAPauseIsSetByTheProcessThatRequeues`. The finder's script is a race, so it is not in the tree.
 
