@@ -40,3 +40,5 @@ Most early failures were the model's own. Its sink counted a piece as done befor
 A simulated day takes three to five minutes of one core, and a campaign can use only one. So the brief's 76 days would take four to six hours, and **they have not been run**.
 
 Seeds 1, 4, 6 and 7 ran for up to 112 hours of the calendar, on builds that lacked some of the fixes above. Seeds 11 and 12 ran with all of them, and stopped after 64 and 95 hours of allocations, as told above. A seed that fails does not run out its week.
+
+Seed 13 is the one whole week so far, and passed. It drew no months, no diskless nodes and no tight disks. Its 22 allocations were held for 173 hours, computed for 152 and kept 150 of those, through 109 failures of nodes. The store lacked 3.1 hours of work at most.
