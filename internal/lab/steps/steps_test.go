@@ -23,7 +23,7 @@ var scenarios = []struct {
 	name string
 	play func(w *world, begin func())
 }{
-	{"saves", saves}, {"new-leader", newLeader}, {"set-up", setUp}, {"pins", pins}, {"lost-launcher", lostLauncher},
+	{"saves", saves}, {"new-leader", newLeader}, {"set-up", setUp}, {"pins", pins}, {"lost-launcher", lostLauncher}, {"statuses", statuses},
 	{"keepers-stand-by", keepersStandBy}, {"shrink", shrink(400)}, {"shrink-tight", shrink(10)}, {"shrink-refused", shrink(4.5)}, {"hand-over", handOver},
 }
 
@@ -128,6 +128,16 @@ func saves(w *world, begin func()) {
 	w.save()
 	w.launch("run2")
 	w.save()
+}
+
+// statuses has a monitor in each rack ask at the same moment.
+func statuses(w *world, begin func()) {
+	w.start(400)
+	begin()
+	for range 63 {
+		w.ask(&pb.Command{Verb: pb.Command_STATUS})
+	}
+	w.do(&pb.Command{Verb: pb.Command_STATUS})
 }
 
 func newLeader(w *world, begin func()) {

@@ -183,7 +183,11 @@ func (m *Member) Return(ctx context.Context, nodes []string) error {
 
 // Without returns the nodes that are not among the others.
 func Without(nodes, others []string) []string {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(others, node) })
+	among := topology.Positions(others)
+	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool {
+		_, found := among[node]
+		return found
+	})
 }
 
 // Finish records for later allocations that the member has done the work that mark names.

@@ -24,6 +24,9 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
+// describedPerStep bounds a step in which many ask for the status. The rest wait for the next, but `kedge run` never does.
+const describedPerStep = 8192
+
 // poll returns a command's answer, or nil while it is not finished.
 type poll func() *pb.Answer
 
@@ -59,6 +62,7 @@ type Desk struct {
 	reporter  *status.Reporter
 
 	requests        []*request
+	described       int         // nodes and checkpoints, in this step's statuses
 	supervised      time.Time   // when a `kedge run` last asked for the status
 	failuresInARow  uint32      // as that one has said
 	blames          []*pb.Blame // likewise
@@ -112,6 +116,7 @@ func (d *Desk) dismiss(over func(*request) bool) {
 // Step moves the requests on, and returns the answers that are ready.
 func (d *Desk) Step() map[uint64]*pb.Answer {
 	answers := map[uint64]*pb.Answer{}
+	d.described = 0
 	d.dismiss(func(r *request) bool {
 		answer := d.stepRequest(r)
 		if answer != nil {
@@ -186,7 +191,11 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 	case verb == pb.Command_STATUS:
 		if r.command.Supervising {
 			d.hearLauncher(r.command.Launcher)
+		} else if d.described >= describedPerStep {
+			d.term.StepAgain()
+			return nil
 		}
+		d.described += len(d.fleet.All()) + len(d.cat.Checkpoints)
 		return &pb.Answer{Status: d.fullStatus(r.command.Brief)}
 	case verb == pb.Command_GIVE_UP:
 		d.fleet.GiveUpNodes(r.command)
