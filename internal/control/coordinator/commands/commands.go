@@ -24,7 +24,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// describedPerStep bounds a step in which many ask for the status. The rest wait for the next, but `kedge run` never does.
+// describedPerStep bounds a step in which many ask for the status. The rest wait for the next, but `kedge run` goes before them.
 const describedPerStep = 8192
 
 // poll returns a command's answer, or nil while it is not finished.
@@ -36,6 +36,7 @@ type request struct {
 	poll             poll
 	version          uint64 // must be confirmed before the answer goes out
 	asked            time.Time
+	turn             term.Turn
 	draining         uint64
 	verification     *inspect.Verification
 	records          []uint64 // the checkpoints whose bundles it needs
@@ -193,6 +194,9 @@ func (d *Desk) stepRequest(r *request) *pb.Answer {
 			d.hearLauncher(r.command.Launcher)
 		} else if d.described >= describedPerStep {
 			d.term.StepAgain()
+			return nil
+		}
+		if r.turn.Waits(d.term) {
 			return nil
 		}
 		d.described += len(d.fleet.All()) + len(d.cat.Checkpoints)

@@ -28,6 +28,7 @@ func (f *Fleet) node(name string) *Node {
 func (f *Fleet) Step() (moved bool) {
 	f.Keepers.recast()
 	if moved = f.moved; moved {
+		f.term.NoteWork(len(f.all))
 		f.learnMembers()
 		slices.SortFunc(f.all, func(a, b *Node) int { return strings.Compare(a.Name(), b.Name()) })
 		f.admit()

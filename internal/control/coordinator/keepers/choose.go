@@ -22,6 +22,7 @@ type choice struct {
 	found        *pb.Keepers // without its names
 	refusal      string
 	needed       []*pb.Checkpoint
+	stock        *stock
 	line         []placement.Shelf
 	lacking      []int64 // by count: the least bytes that so many would have to fetch
 	count, limit int
@@ -32,7 +33,16 @@ type choice struct {
 // choose moves a choice on, or begins one if it is nil or its checkpoints are no longer the needed ones. Until it has ended, it asks for more steps.
 func (ke *Keepers) choose(c *choice, wish *pb.Shrink, zones func() map[string]string) *choice {
 	if c == nil || !slices.Equal(c.needed, ke.needed()) {
-		c = ke.beginChoice(wish, zones())
+		c = &choice{needed: ke.needed()}
+	}
+	if c.stock == nil {
+		c.stock = new(ke.stockOf(c.needed, func(*fleet.Node) bool { return false }))
+	}
+	if c.found == nil && ke.effort <= 0 {
+		ke.term.StepAgain()
+		return c
+	} else if c.found == nil {
+		ke.lineUp(c, wish, zones())
 	}
 	for c.count <= c.limit && ke.effort > 0 {
 		if c.try == nil {
@@ -54,15 +64,16 @@ func (ke *Keepers) choose(c *choice, wish *pb.Shrink, zones func() map[string]st
 	return c
 }
 
-func (ke *Keepers) beginChoice(wish *pb.Shrink, zones map[string]string) *choice {
+// lineUp puts the candidates in their order.
+func (ke *Keepers) lineUp(c *choice, wish *pb.Shrink, zones map[string]string) {
 	wanted, most := wish.GetWanted(), wish.GetMost()
-	needed, own := ke.needed(), slices.Concat(ke.fleet.Live(), ke.fleet.Keepers.Leavers())
+	s, own := *c.stock, slices.Concat(ke.fleet.Live(), ke.fleet.Keepers.Leavers())
 	stays := map[string]bool{ke.term.Config().Hello.Name: true}
 	for _, name := range wish.GetStay() {
 		stays[name] = true
 	}
 	anyDisk := slices.ContainsFunc(own, func(n *fleet.Node) bool { return !n.Hello().Diskless })
-	s := ke.stockOf(needed, func(*fleet.Node) bool { return false })
+	ke.spend(2 * len(own))
 	var line, sound, doubted []placement.Shelf
 	for _, n := range own {
 		n.SetZone(zones[n.Domain()]) // a new leader has drawn only the keepers'
@@ -79,15 +90,12 @@ func (ke *Keepers) beginChoice(wish *pb.Shrink, zones map[string]string) *choice
 	count, copies := max(len(line), int(wanted)), max(2, min(int(ke.term.Settings().Copies), racksOf(own)))
 	line = append(line, placement.Recruit(line, sound)...)
 	line = append(line, placement.Recruit(line, doubted)...)
-	c := &choice{
-		found:  &pb.Keepers{Zones: zones, Wanted: wanted, Most: most, Grows: wish.GetGrows()},
-		needed: needed, line: line, lacking: ke.leastToFetch(line, s, copies), count: count, limit: min(max(count, int(most)), len(own)-1), copies: copies,
-	}
+	c.found = &pb.Keepers{Zones: zones, Wanted: wanted, Most: most, Grows: wish.GetGrows()}
+	c.line, c.lacking, c.count, c.limit, c.copies = line, ke.leastToFetch(line, s, copies), count, min(max(count, int(most)), len(own)-1), copies
 	c.refusal = fmt.Sprintf("no %d of its %d nodes are spread evenly enough, and have the room for %d copies of what the store lacks", min(int(max(most, wanted)), len(own)-1), len(own), copies)
 	if len(stays) >= len(own) || int(wanted) >= len(own) {
 		c.refusal = fmt.Sprintf("all %d would be keepers", len(own))
 	}
-	return c
 }
 
 // leastToFetch returns, for each count of keepers from the line, the bytes of all copies less those that they have or are fetching.

@@ -106,6 +106,9 @@ type draft struct {
 // makePlan reports whether it has got to its end in this step. It leaves out the keepers that are sick or have lately failed, unless their room is needed.
 func (ke *Keepers) makePlan(needed []*pb.Checkpoint) (made bool) {
 	d := ke.draft
+	if ke.turn.Waits(ke.term) {
+		return false
+	}
 	shelve := func(nodes []*fleet.Node) {
 		d.nodes, d.shelving = nodes, placement.Shelve(d.stock.parcels, ke.shelvesOf(nodes, d.stock), ke.fleet.CopiesWanted())
 	}

@@ -39,7 +39,8 @@ type Keepers struct {
 	plan      plan
 	draft     *draft  // of the next plan
 	rechoice  *choice // of other keepers than the catalog's
-	effort    int     // that this step has left for placements
+	turn      term.Turn
+	effort    int // that this step has left for placements
 	sample    sample
 	fetched   int64 // by the fetches that have ended
 	judge     *leave.Judge

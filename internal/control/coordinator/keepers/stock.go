@@ -47,6 +47,13 @@ func (ke *Keepers) counts(h copies.Held) bool {
 	return !h.Lent && !ke.copies.IsDamaged(h.Bundle, h.Node.Name()) && (h.Synced || !h.Node.DiskTrouble())
 }
 
+// spend takes in that this step looks at so many bundles or nodes.
+func (ke *Keepers) spend(count int) {
+	const looks = 64 // at a shelf, which take as long
+	ke.effort -= looks * count
+	ke.term.NoteWork(count)
+}
+
 // stockOf lists the bundles that some node can supply, with the copies that count: those that the keepers have, or are fetching.
 func (ke *Keepers) stockOf(needed []*pb.Checkpoint, keeps func(*fleet.Node) bool) stock {
 	coming := map[uint64][]placement.Place{}
@@ -55,11 +62,10 @@ func (ke *Keepers) stockOf(needed []*pb.Checkpoint, keeps func(*fleet.Node) bool
 			coming[t.Bundle().Id] = append(coming[t.Bundle().Id], t.Node.Place())
 		}
 	}
-	const toList = 64 // looks at a shelf that take as long as to list a bundle
 	var s stock
 	listed := map[uint64]bool{} // a rollback has its source's bundles
 	for _, k := range needed {
-		ke.effort -= toList * len(k.Record.Bundles)
+		ke.spend(len(k.Record.Bundles))
 		for position, b := range k.Record.Bundles {
 			holders := ke.copies.Holders(b)
 			if listed[b.Id] || len(holders) == 0 || ke.copies.IsRotten(k, position) {

@@ -21,6 +21,7 @@ import (
 // Judge follows one such departure.
 type Judge struct {
 	cat       catalog.Catalog
+	term      *term.Term
 	fleet     *fleet.Fleet
 	copies    *copies.Copies
 	confirmer *confirm.Confirmer
@@ -32,7 +33,7 @@ type Judge struct {
 
 // New returns a Judge of a new leader.
 func New(tm *term.Term, fl *fleet.Fleet, cp *copies.Copies, wi *confirm.Confirmer, ts *tasks.Tasks, wk *storework.Work, co *collect.Collector) *Judge {
-	return &Judge{cat: tm.Catalog(), fleet: fl, copies: cp, confirmer: wi, tasks: ts, collector: co, proofs: wk.NewProofs()}
+	return &Judge{cat: tm.Catalog(), term: tm, fleet: fl, copies: cp, confirmer: wi, tasks: ts, collector: co, proofs: wk.NewProofs()}
 }
 
 // MayGo reports whether nothing depends on the nodes, and the store is shown to have whatever they take the last copies of.
@@ -89,6 +90,7 @@ func (j *Judge) unsettled(k *pb.Checkpoint) bool {
 // whose room other jobs may have, since it will never hear that they have become durable.
 func (j *Judge) Release(nodes []*fleet.Node, farewell func(session uint64) *pb.Down) {
 	j.Reset()
+	j.term.NoteWork(len(nodes))
 	j.collector.Review()
 	// All are judged before any goes. Otherwise each node's verdicts would need a new survey of every bundle.
 	for _, n := range nodes {

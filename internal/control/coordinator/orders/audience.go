@@ -48,7 +48,8 @@ type Sender struct {
 
 	shared  *sharedOrders
 	grounds grounds
-	next    int // the position of the first node that was left for the next step
+	next    int  // the first node that was left for the next step, counted from 1
+	spared  bool // the last step had heavy work, and so few orders
 	judged  int
 	seed    maphash.Seed
 	buffer  []byte
@@ -130,30 +131,31 @@ func (se *Sender) findGrounds() grounds {
 // Examine passes on the exam that `kedge run` asks for, if any.
 func (se *Sender) Examine(serial uint64) { se.exam = cmp.Or(serial, se.exam) }
 
-// nodesPerStep bounds a step. The other nodes' turn comes in the next, which follows at once.
-const nodesPerStep = 2048
+// turnsPerStep bounds the nodes and their tasks in one step's orders. The other nodes' turn comes in the next, which follows at once.
+const turnsPerStep = 2048
 
 // Send sends each node whose orders may have changed its new ones, if they have.
 func (se *Sender) Send() (downs []Down) {
 	se.copies.Survey() // marks the nodes that have a surplus copy
 	shared, grounds := se.shareOrders(), se.findGrounds()
 	all := !shared.equal(se.shared) || !reflect.DeepEqual(grounds, se.grounds)
-	heard, first, turns := se.fleet.Heard(), se.next, nodesPerStep
-	se.next = 0
+	heard, first, turns := se.fleet.Heard(), max(0, se.next-1), turnsPerStep
+	if se.next, se.spared = 0, se.term.Laden() && !se.spared; se.spared {
+		turns /= 8
+	}
 	for i := range heard {
 		i = (first + i) % len(heard)
 		n := heard[i]
 		if !all && !n.Touched(se.term.Now()) && !se.copies.SourceMoved(mailOf(n).sent) {
 			continue
 		}
-		if turns--; turns == -1 {
-			se.next = i
+		if turns <= 0 && !se.roles.HoldsRecords(n) { // a save waits for those
+			se.next = cmp.Or(se.next, i+1)
 			se.term.StepAgain()
-		}
-		if turns < 0 && !se.roles.HoldsRecords(n) { // a save waits for those
 			n.Touch()
 			continue
 		}
+		turns -= 1 + len(se.tasks.Of(n))
 		n.Untouch()
 		if down := se.down(n, shared, se.judgeTouched); se.replace(mailOf(n), down) {
 			downs = append(downs, Down{n.Session(), down})

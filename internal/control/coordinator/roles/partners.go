@@ -20,9 +20,10 @@ const MaxRecordHolders = 16
 func (ro *Roles) Place() {
 	ro.drawZones()
 	// It reaches every node, so while thousands are joining it is done only now and then.
-	if !ro.misplaced || ro.term.Since(ro.placed) < time.Duration(ro.fleet.Size())*100*time.Microsecond {
+	if !ro.misplaced || ro.term.Since(ro.placed) < time.Duration(ro.fleet.Size())*100*time.Microsecond || ro.turn.Waits(ro.term) {
 		return
 	}
+	ro.term.NoteWork(len(ro.fleet.Live()))
 	ro.misplaced, ro.placed = false, ro.term.Now()
 	ro.pair()
 	ro.mesh()

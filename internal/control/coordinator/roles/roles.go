@@ -19,6 +19,7 @@ type Roles struct {
 
 	misplaced bool // a node came, went or changed its size, since the last placement
 	placed    time.Time
+	turn      term.Turn
 	zoning
 
 	voters       []*pb.Voter // as the driver last saw them, the leader first

@@ -53,6 +53,7 @@ type Term struct {
 	entries []*pb.Entry
 	jobs    []storejob.Job
 	again   bool
+	load    int // see NoteWork
 
 	watchers []func(*pb.Entry)
 
@@ -86,7 +87,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Term {
 func (tm *Term) Catalog() catalog.Catalog { return tm.cat }
 
 // Advance sets the clock, for a step or for a job's result.
-func (tm *Term) Advance(now time.Time) { tm.now, tm.again = now, false }
+func (tm *Term) Advance(now time.Time) { tm.now, tm.again, tm.load = now, false, 0 }
 
 // BeginServing starts the waits for nodes anew.
 func (tm *Term) BeginServing() { tm.started = tm.now }
@@ -105,6 +106,7 @@ func (tm *Term) Log(entry *pb.Entry) {
 	if _, err := proto.Marshal(entry); err != nil { // to look at every string of a record takes ten times as long
 		pb.MendText(entry)
 	}
+	tm.NoteWork(len(entry.GetCommit().GetRecord().GetBundles()))
 	for _, see := range tm.watchers {
 		see(entry)
 	}
