@@ -163,3 +163,13 @@ func TestTheFirstOfSeveralSilentHailsShowsABlip(t *testing.T) {
 	h.c.Hailed(hails[0], triage.Silent, h.now)
 	requireVerdictsAfter(h.story, 0, verdicts{"b2": awaited, "c1": missed, "d2": missed})
 }
+
+func TestTheLastLeadersRackIsLoggedAsDownOnceItIsHailed(t *testing.T) {
+	h := withHosts(t)
+	h.hello.Settings.Nodes, h.signs["c1"], h.signs["c2"] = 2048, triage.Silent, triage.Silent
+	h.succeed()
+	reconnect(h.story, 0, 1, 2, 3)
+	h.requireAfter(time.Second, verdicts{"c1": lost, "c2": lost})
+	require.Len(t, h.events("node-down"), 1)
+	require.Equal(t, "c1, c2", h.events("node-down")[0].Detail)
+}

@@ -18,8 +18,15 @@ func (f *Fleet) takeAbsences() {
 	}
 }
 
+// NoteGone takes in that a node which has had no session under this leader is not on its way.
+func (f *Fleet) NoteGone(n *Node) {
+	if n.downSince.IsZero() && !n.earlier {
+		n.lost, f.moved = true, true
+	}
+}
+
 // callRoll logs who has gone down and who has come up. Nodes that died with the last
-// leader never had a session to lose, so they count once the living have had time to connect.
+// leader never had a session to lose, so they count once a hail has shown that, or the living have had time to connect.
 func (f *Fleet) callRoll() {
 	settled := f.term.Since(f.term.Started()) > f.ReconnectTime()
 	roll := &pb.Entry_Roll{}

@@ -97,6 +97,9 @@ func (tr *Triage) Hailed(hail Hail, sign Sign, now time.Time) {
 	if c.open = false; sign != NoSign {
 		c.sign = sign
 	}
+	if sign == Silent || sign == Refuses {
+		tr.fleet.NoteGone(n)
+	}
 	if sign != Silent {
 		return
 	}
