@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ type inquest struct {
 	parted map[string]time.Time
 	mute   map[string]time.Time // when each node's host last could not have answered
 	hails  []openHail
+	// These are as the catalog had them before the leader was deposed.
+	absences  []*pb.Absence
+	addressed map[string]string
 }
 
 type openHail struct {
@@ -57,12 +61,12 @@ func followHails(w *world, l *leader) {
 // onlyStalls reports whether n's host has answered ever since before this leader missed it, and no leader has missed it for long.
 func onlyStalls(w *world, l *leader, n *node, missed time.Duration) bool {
 	const toStall = 10 * time.Second
-	for _, a := range l.group.cat.Absences {
+	for _, a := range l.absences {
 		if a.Name == n.name {
 			missed = max(missed, w.now.Sub(time.UnixMilli(a.SinceUnixMs)))
 		}
 	}
-	return l.group.cat.Addresses[n.name] != "" && l.mute[n.name].Before(w.now.Add(-missed-tick)) && missed < toStall-time.Second
+	return l.addressed[n.name] != "" && l.mute[n.name].Before(w.now.Add(-missed-tick)) && missed < toStall-time.Second
 }
 
 // notePartingOf leaves out a session whose greeting never came, or that only waited in the lobby.
@@ -82,6 +86,9 @@ func checkVerdicts(w *world, l *leader) {
 	const toLearn = patience*tick + time.Second
 	if l.began.IsZero() {
 		l.began = w.now
+	}
+	if l.term == l.group.term {
+		l.absences, l.addressed = slices.Clone(l.group.cat.Absences), maps.Clone(l.group.cat.Addresses)
 	}
 	verdicts := l.c.Verdicts()
 	for _, n := range w.nodes {
