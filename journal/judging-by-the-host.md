@@ -10,7 +10,7 @@ A model found three, in release 0.7.0.
 
 ## The causes
 
-A new leader knew nothing of a node that had not come. It gave the stragglers 0.75 s once half of the nodes were back. If some were then missing in three racks, it took that for [a blip of its own](bugs/leaders-blip-evicts-healthy.md), and waited 9 s for all of them. Among thousands of nodes there are always such stragglers.
+A new leader knew nothing of a node that had not come. It gave the stragglers 0.75 s once half of the nodes were back. If some were then missing in three racks, it took that for [a blip of its own](bugs/leaders-blip-evicts-healthy.md), and waited 9 s for all of them. Among thousands of nodes there are often such stragglers. And whatever its verdict, it logged the rack as down only once all living nodes had had time to connect, which is 4 s among 1,024 nodes and 8 s among 2,048. We first saw only the wait. A run on 1,024 agents then showed the event 5 s late, and it now follows the hail too.
 
 The silent leader's time was in the election. An [earlier entry](two-thousand-real-agents.md) suspected the questions to the kernel about overdue sessions, and that guess was wrong. In a trace, the next leader stood 7.7 s after the fault, two terms later, and had saved 1.7 s after that. Each seat stood once. A try fails if another seat has yet to miss the leader, or has a longer log, and Raft then waits 2 to 4 s before each further one.
 
@@ -26,7 +26,7 @@ The stall was known, and [left alone](judging-a-death-once.md): from outside, a 
 | is silent | Lost, as before. Only such hosts count towards a blip. |
 | answers | Awaited, and hailed again at each heartbeat. |
 
-While more than 256 nodes are away and others are still arriving, only the last leader's rack is hailed. Thousands of calls would hold up the very nodes that are on their way. The time since the leader began counts towards a hail's silence, but a hail lasts 0.75 s at least. The last leader gets 0.3 s, since the voters have borne its silence already.
+While more than 256 nodes are away and others are still arriving, only the last leader's rack is hailed. Thousands of calls would hold up the very nodes that are on their way. The election and the time since count towards a hail's silence, but a hail lasts 0.75 s at least. The last leader gets 0.3 s, since the voters have borne its silence already.
 
 **The patience** is a tenth of what a relaunch would cost: the last launch's time, as the timesheet has it, and the work that no checkpoint holds. That is 45 s for Halyard. So a real hang costs a tenth more than it did. The restore is left out, or a cold one of 33 minutes would set the patience for the warm ones. It is 10 s at least, and 100 s at most. Each hail leaves a connection in the stalled agent's queue, which on older kernels holds 128.
 
@@ -46,7 +46,26 @@ The simulation caught one mistake. A refused hail first ended the time to regrou
 
 ## Results
 
-On a busy machine, with 288 agents, the job had saved again 3.4 s after the leader's rack fell silent.
+`test/measure/recovery-at-scale.sh` struck the leader and 31 nodes beside it among 2,048 agents, in turns on one machine of 32 cores. Its host was busy, and kept the processors waiting for 180 to 1,150 s in each run. This build still gave that rack a full hail of 2.75 s after the election.
+
+| Seconds | Release 0.7.0 | With hails |
+|---|---|---|
+| Until the launcher had given up the whole rack | 10.1, 4.4, 4.1 | 6.3, 6.3, 5.9 |
+| Until the job had saved again | 18.0, 18.1, 13.0 | 11.5, 15.4, 12.8 |
+
+So the long wait was gone, but **the verdict came 2 s later** whenever 0.7.0 had no stragglers. The election therefore now counts towards the hail, which was not timed at this size. In the most starved run, the launcher twice got no answer from the new build for many seconds before the fault. We did not trace that. With 288 agents, the job had saved again after 3.4 s.
+
+`kedge bench control --nodes 8192 --rack-size 128 --cores 1 --repeats 2` ran in turns on a quiet machine.
+
+| Seconds | Release 0.6.0 | Now |
+|---|---|---|
+| From the leader's death to saved | 2.79, 2.49, 3.22 | 2.82, 2.83, 2.84 |
+| From its silence to saved | 10.2, 9.9, 14.0 | 12.4, 9.4, 9.0 |
+| From the last copy to saved; until all have heard | 0.82, 0.62, 1.00; 1.19, 1.20, 1.41 | 0.74, 0.70, 0.75; 1.23, 1.14, 1.32 |
+| All connected | 11.9, 9.6, 12.5 | **17.0, 14.4, 15.8** |
+| Living nodes called down | 0 | 0 |
+
+So a lost leader costs what it did in 0.6.0 again. A silent one should cost only 3 s more than a dead one, and the rest is not yet explained.
 
 ## Tests
 
