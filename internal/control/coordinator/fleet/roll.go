@@ -19,7 +19,7 @@ func (f *Fleet) takeAbsences() {
 }
 
 // NoteGone takes in that a node which has had no session under this leader is not on its way.
-func (f *Fleet) NoteGone(n *Node) {
+func NoteGone(f *Fleet, n *Node) {
 	if n.downSince.IsZero() && !n.earlier {
 		n.lost, f.moved = true, true
 	}

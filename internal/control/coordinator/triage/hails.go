@@ -98,7 +98,7 @@ func (tr *Triage) Hailed(hail Hail, sign Sign, now time.Time) {
 		c.sign = sign
 	}
 	if sign == Silent || sign == Refuses {
-		tr.fleet.NoteGone(n)
+		fleet.NoteGone(tr.fleet, n)
 	}
 	if sign != Silent {
 		return
