@@ -65,7 +65,11 @@ So the long wait was gone, but **the verdict came 2 s later** whenever 0.7.0 had
 | All connected | 11.9, 9.6, 12.5 | **17.0, 14.4, 15.8** |
 | Living nodes called down | 0 | 0 |
 
-So a lost leader costs what it did in 0.6.0 again. A silent one should cost only 3 s more than a dead one, and the rest is not yet explained.
+So a lost leader costs what it did in 0.6.0 again. But a silent one should cost only 3 s more than a dead one, so the seats' turns were not the whole cause.
+
+A trace of Raft showed the rest. The benchmark's second fault comes before the first leader's seat is filled, and the nodes had been told to stand by that dead voter. So all 8,192 shook hands with the next just as it stood, its own messages waited 0.8 s, and two other seats split the vote. Voters that are down now come last. In one run on a busy machine, the next leader then stood after 2.8 s, and the job had saved after 6.0 s. That is only a lead.
+
+With that order in clusters of every size, seed 5 of `TestLittleMemoryCostsOnlyTime` took another course, and ended with a restore that found no memory beside an earlier allocation's copies, for good. The order matters only where nodes stand by, so it is used only there. **That stall is not traced.**
 
 ## Tests
 

@@ -173,3 +173,16 @@ func TestTheLastLeadersRackIsLoggedAsDownOnceItIsHailed(t *testing.T) {
 	require.Len(t, h.events("node-down"), 1)
 	require.Equal(t, "c1, c2", h.events("node-down")[0].Detail)
 }
+
+func TestNodesDoNotStandByAVoterThatIsDown(t *testing.T) {
+	h := withHosts(t)
+	h.hello.Settings.Nodes = 2048
+	h.succeed()
+	h.c.SetVoters([]*pb.Voter{{Name: "a1", Address: "a1", Incarnation: 1}, {Name: "c2", Address: "c2", Incarnation: 1}, {Name: "b1", Address: "b1", Incarnation: 1}})
+	reconnect(h.story, 0, 1, 2, 3, 4)
+	for _, down := range h.c.Step(h.now).Downs {
+		require.Equal(t, []string{"a1", "b1", "c2"}, down.Message.Voters)
+		return
+	}
+	require.Fail(t, "no orders")
+}

@@ -166,12 +166,17 @@ func (ro *Roles) Seated(v *pb.Voter) bool {
 	return n != nil && n.Live() && n.Hello().Incarnation == v.Incarnation
 }
 
+// VoterAddresses has the leader's first. A large cluster's nodes stand by the second, so there the voters that are down come last.
 func (ro *Roles) VoterAddresses() []string {
-	var addresses []string
-	for _, v := range ro.voters {
-		addresses = append(addresses, v.Address)
+	var addresses, down []string
+	for i, v := range ro.voters {
+		if i == 0 || ro.Seated(v) || !ro.fleet.Pace().StandsBy() {
+			addresses = append(addresses, v.Address)
+		} else {
+			down = append(down, v.Address)
+		}
 	}
-	return addresses
+	return append(addresses, down...)
 }
 
 // describeWork is describe for the choice of voters. It shows where the ranks are only
