@@ -1,9 +1,9 @@
 #!/bin/bash
 # A job has 72 pins, all durable since an earlier allocation. The store answers every operation, each in 100 ms. The job takes one more checkpoint, and finishes.
-# The leader reads every kept manifest at the start, and looks at every pin at the end, eight at a time. Neither counts as progress. --node-wait is 8 s, in place of 10 minutes.
+# The leader reads every kept manifest at the start, and looks at every pin at the end. --node-wait is 8 s, in place of 10 minutes.
 # Wrong: `kedge run` fails with "its drain made no progress", though all is durable and the store works. With PINS=200 it gives up before its launch.
 # Right (run.md: 0 when finished and durable): status 0. With CONTROL=1 the job has 4 pins.
-# Takes about 50 s.
+# Takes about 30 s.
 . "$(dirname "$0")/../../lib/lib.sh" own-mounts run slowfs
 unset KEDGE_SOCKET; build_rank; export KB=1
 pins=${PINS:-72}; control && pins=4
