@@ -21,10 +21,12 @@ func longDrain(t *testing.T) (*teller, *tasks.Task) {
 	r.save(1, []string{"durable"})
 	r.taskTime = 30 * time.Minute
 	r.save(2, nil)
+	r.saved[2].Bundles[0].PackedBytes = 40e9
+	for _, unweighed := range tasksOfKind(r.s, pb.Task_DRAIN) {
+		r.s.c.tasks.End(unweighed, nil)
+	}
 	r.s.pass(5 * time.Minute)
-	stream := tasksOfKind(r.s, pb.Task_DRAIN)[0]
-	stream.Bundle().PackedBytes = 40e9
-	return r, stream
+	return r, tasksOfKind(r.s, pb.Task_DRAIN)[0]
 }
 
 func TestARewriteTakesADrainsSlotAtOnceAndGivesItBack(t *testing.T) {

@@ -18,6 +18,8 @@ var unevenMB = []float64{12, 25, 50, 100, 170, 250, 450, 550}
 
 func dealt(node int, _ *rand.Rand) float64 { return unevenMB[node%len(unevenMB)] * 1e6 }
 
+func sixteenth(node int, _ *rand.Rand) float64 { return dealt(node, nil) / 16 }
+
 func drawn(_ int, random *rand.Rand) float64 { return unevenMB[random.IntN(len(unevenMB))] * 1e6 }
 
 func around(mean float64) func(int, *rand.Rand) float64 {
@@ -46,6 +48,7 @@ var sites = []site{
 	{name: "an ocean of 2048", nodes: 2048, stripes: 1, rate: 40e9, knee: 2048, link: 1e9, latency: 5 * ms, tick: time.Second, packed: ocean(40e9), raw: 40e9, saves: true},
 	{name: "2048 of 20 GB on slow links", nodes: 2048, stripes: 1, rate: 40e9, knee: 2048, link: 0.3e9, latency: 5 * ms, tick: time.Second, packed: around(20e9)},
 	{name: "uneven on 8 stripes", nodes: 256, stripes: 8, rate: 26e6, knee: 4, link: 60e6, latency: 5 * ms, tick: 100 * ms, packed: dealt},
+	{name: "a sixteenth on 32 stripes", nodes: 1024, stripes: 32, rate: 10e6, knee: 4, link: 200e6, latency: 50 * ms, tick: 50 * ms, packed: sixteenth},
 	{name: "drawn on 128 nodes", nodes: 128, stripes: 1, rate: 200e6, knee: 128, link: 50e6, latency: 20 * ms, tick: 100 * ms, packed: drawn},
 }
 

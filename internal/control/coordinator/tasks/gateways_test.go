@@ -19,11 +19,11 @@ func TestEachGatewayBeginsWithAFewRequests(t *testing.T) {
 	g, s := evenGateways(32, 64), newSlots(0)
 	s.beginAt(g.firstSlots(0))
 	for g.hasRoom(s, 0, math.Ceil) {
-		s.use(0, 1)
+		s.use(0, longStream, 1)
 	}
 	assert.Equal(t, 4, s.busyAt[0])
 	assert.Equal(t, 1, g.requests(s, 0, 8, 8))
-	s.use(0, -3)
+	s.use(0, longStream, -3)
 	assert.Equal(t, 3, g.requests(s, 0, 8, 8), "the last stream gets the requests of the others")
 }
 
@@ -35,7 +35,7 @@ func TestStreamsKeepAllTheirRequestsWhereNothingWouldMeasureTheLoss(t *testing.T
 		s := newSlots(c.fixed)
 		s.beginAt(c.firstSlots(0))
 		for c.hasRoom(s, 0, math.Ceil) {
-			s.use(0, 1)
+			s.use(0, longStream, 1)
 		}
 		assert.Equal(t, 8, c.requests(s, 0, 8, 8), name)
 	}

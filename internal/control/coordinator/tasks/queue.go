@@ -105,7 +105,7 @@ func (r Room) FreeForAny() bool { return r.isOpen() && r.ts.gateways.anyRoom(r.t
 
 // Start orders a task, and gives it a slot.
 func (r Room) Start(t *Task) {
-	t.use = r.use
+	t.use, t.weight = r.use, t.Bundle().Weight()
 	r.ts.Start(t)
 }
 
@@ -113,7 +113,7 @@ func (r Room) Start(t *Task) {
 func (ts *Tasks) useSlot(t *Task, change int) {
 	if t.use != noSlot && !t.Held() {
 		ts.using[t.use] += change
-		ts.slots.use(t.gateway, change)
+		ts.slots.use(t.gateway, t.weight, change)
 	}
 }
 
@@ -163,7 +163,7 @@ func (ts *Tasks) interruptChecks(keep int) {
 // Otherwise a look at too many slots would slow the store for as long as a bundle takes.
 func (ts *Tasks) holdDrains() {
 	for _, t := range slices.Backward(ts.tasks) {
-		if t.use == Drain && !t.ended && !t.Held() && ts.gateways.isOverfull(ts.slots, t.gateway) && t.Bundle().Weight() >= longStream {
+		if t.use == Drain && !t.ended && !t.Held() && ts.gateways.isOverfull(ts.slots, t.gateway) && t.weight >= longStream {
 			ts.hold(t)
 		}
 	}

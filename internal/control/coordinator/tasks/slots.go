@@ -13,8 +13,6 @@ const (
 	slotGain = 1.05
 	// It does no harm if it gets this share of the best one's rate.
 	harmless = 0.98
-	// A look at another rung is cut short if it gets less than this share.
-	harmBelow = 0.85
 	// A rung is judged once each slot has moved so many bytes. Streams of that length can wait while there are too many.
 	longStream = 16 << 20
 	// Shorter streams are judged by how long they took, once one has ended for each slot, and at least so many.
@@ -36,6 +34,7 @@ const (
 type slots struct {
 	fixed  int // 0 to measure
 	busy   int
+	long   int            // of those streams
 	mixed  bool           // checks use the store too, so no rung is judged
 	busyAt map[uint64]int // by gateway
 
@@ -84,7 +83,10 @@ func (s *slots) beginAt(slots int) {
 }
 
 // use counts a stream in or out.
-func (s *slots) use(gateway uint64, change int) {
+func (s *slots) use(gateway uint64, weight int64, change int) {
+	if weight >= longStream {
+		s.long += change
+	}
 	s.busy += change
 	s.busyAt[gateway] += change
 }
@@ -129,7 +131,7 @@ func (s *slots) step(now time.Time, beaten bool, window time.Duration) {
 	}
 	s.beaten, s.fresh, s.unfit = now, 0, 0
 	// Buffers only flatter a rung, so a look that does harm needs no whole sample.
-	harmful := s.rung != s.best && s.flow.rate() < harmBelow*s.rates[s.best]
+	harmful := s.rung != s.best && s.flow.rate()*slotGain < s.rates[s.best]
 	if s.flow.time >= window && (harmful || s.flow.bytes >= int64(s.limit())*longStream) {
 		s.judge(s.flow.rate(), now)
 	}
@@ -137,8 +139,9 @@ func (s *slots) step(now time.Time, beaten bool, window time.Duration) {
 
 // finish takes in a stream that has ended well, and still has its slot. Small ones spend most of their time
 // waiting for answers, so the store needs many. They end in bunches, which their own times do not show.
+// Beside many long ones they are not judged, since they would give another figure than the flow does for the same rung.
 func (s *slots) finish(began, now time.Time, bytes int64) {
-	if !s.measuring() || began.Before(s.climbed) || bytes <= 0 || bytes >= longStream {
+	if !s.measuring() || 4*s.long > s.busy || began.Before(s.climbed) || bytes <= 0 || bytes >= longStream {
 		return
 	}
 	s.ended = sample{s.ended.bytes + bytes, s.ended.time + now.Sub(began), s.ended.streams + 1}
@@ -192,7 +195,7 @@ func (s *slots) weigh(rung int, before, after float64) (next int) {
 		s.prefer(rung)
 		s.until = 0
 		return rung
-	case up && rate > max(before, after)*harmless && (s.best == 0 || s.rates[s.best-1]*slotGain < after):
+	case up && rate > max(before, after)*harmless && s.gains(slotGain, after):
 		return s.prefer(rung) // the fewest streams that fill the store leave no margin
 	case !up && rate > max(before, after)*math.Sqrt(slotGain):
 		return max(0, s.prefer(rung)-1)
@@ -208,14 +211,15 @@ func (s *slots) weigh(rung int, before, after float64) (next int) {
 func (s *slots) nextLook() int {
 	if s.until--; s.until >= 0 {
 		return s.best
-	} else if s.downward && s.best > 0 && !s.isSteep() {
+	} else if s.downward && s.best > 0 && !s.gains(steepGain, s.rates[s.best]) {
 		return s.best - 1
 	}
 	return s.best + 1
 }
 
-func (s *slots) isSteep() bool {
-	return s.rates[s.best-1] > 0 && s.rates[s.best-1]*steepGain < s.rates[s.best]
+// gains reports whether rate is known to be so many times that of the rung below the best.
+func (s *slots) gains(times, rate float64) bool {
+	return s.best > 0 && s.rates[s.best-1] > 0 && s.rates[s.best-1]*times < rate
 }
 
 func (s *slots) prefer(rung int) int {

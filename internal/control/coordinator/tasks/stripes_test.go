@@ -49,7 +49,7 @@ func (m stripesModel) share(seed uint64) float64 {
 		}
 		for i := len(streams) - 1; i >= 0 && s.busy > s.limit(); i-- {
 			if st := streams[i]; g.isOverfull(s, uint64(st.stripe)) {
-				s.use(uint64(st.stripe), -1)
+				s.use(uint64(st.stripe), longStream, -1)
 				streams, queued = slices.Delete(streams, i, i+1), slices.Insert(queued, 0, st)
 			}
 		}
@@ -57,7 +57,7 @@ func (m stripesModel) share(seed uint64) float64 {
 			room := g.anyRoom(s)
 			for i := 0; i < len(queued) && room; i++ {
 				if stripe := queued[i].stripe; g.hasRoom(s, uint64(stripe), level) {
-					s.use(uint64(stripe), 1)
+					s.use(uint64(stripe), longStream, 1)
 					streams, queued = append(streams, queued[i]), slices.Delete(queued, i, i+1)
 					i, room = i-1, g.anyRoom(s)
 				}
@@ -77,7 +77,7 @@ func (m stripesModel) share(seed uint64) float64 {
 		}
 		streams = slices.DeleteFunc(streams, func(st *stripeStream) bool {
 			if st.left <= 0 {
-				s.use(uint64(st.stripe), -1)
+				s.use(uint64(st.stripe), longStream, -1)
 			}
 			return st.left <= 0
 		})

@@ -42,6 +42,7 @@ type Task struct {
 	ended    bool
 
 	use         Use
+	weight      int64 // of its bundle
 	rateCap     int64
 	interrupted bool
 	heldSince   time.Time

@@ -43,10 +43,10 @@ func (ts *Tasks) grantTurns() {
 			return tasksOnly(n)
 		})
 	}
-	ts.turns.busy = 0
+	ts.turns.busy, ts.turns.long = 0, 0
 	clear(ts.turns.busyAt)
 	for _, n := range granted {
-		ts.turns.use(gatewayOf(n), 1)
+		ts.turns.use(gatewayOf(n), wanted(n), 1)
 	}
 	ts.takeTurnsBack(granted)
 	for _, n := range append(granted, ts.fillTurns(waiting)...) {
@@ -73,8 +73,8 @@ func (ts *Tasks) takeTurnsBack(granted []*fleet.Node) {
 	}
 	slices.SortStableFunc(granted, func(a, b *fleet.Node) int { return loadOf(b).grantedAt.Compare(loadOf(a).grantedAt) })
 	for _, n := range granted {
-		if ts.gateways.isOverfull(ts.turns, gatewayOf(n)) && n.Up().Report.GetWantedBytes() >= longStream {
-			ts.turns.use(gatewayOf(n), -1)
+		if ts.gateways.isOverfull(ts.turns, gatewayOf(n)) && wanted(n) >= longStream {
+			ts.turns.use(gatewayOf(n), wanted(n), -1)
 			ts.setTurn(n, false)
 		}
 	}
@@ -87,13 +87,13 @@ func (ts *Tasks) fillTurns(waiting []*fleet.Node) (granted []*fleet.Node) {
 	}
 	// Neighbours by name share a rack's uplink, so turns go by a random number.
 	slices.SortStableFunc(waiting, func(a, b *fleet.Node) int { return cmp.Compare(a.Hello().Incarnation, b.Hello().Incarnation) })
-	waiting = largeInTime(waiting, ts.turns.limit(), func(n *fleet.Node) int64 { return n.Up().Report.GetWantedBytes() })
+	waiting = largeInTime(waiting, ts.turns.limit(), wanted)
 	for _, forTasks := range []bool{false, true} {
 		for _, level := range ts.Levels() {
 			for _, n := range waiting {
 				if tasksOnly(n) == forTasks && !loadOf(n).granted && ts.gateways.hasRoom(ts.turns, gatewayOf(n), level) {
 					ts.setTurn(n, true)
-					ts.turns.use(gatewayOf(n), 1)
+					ts.turns.use(gatewayOf(n), wanted(n), 1)
 					granted = append(granted, n)
 				}
 			}
@@ -104,6 +104,8 @@ func (ts *Tasks) fillTurns(waiting []*fleet.Node) (granted []*fleet.Node) {
 
 // tasksOnly reports whether n wants the store for no restore.
 func tasksOnly(n *fleet.Node) bool { return n.Up().Report.GetOnlyTasksWantStore() }
+
+func wanted(n *fleet.Node) int64 { return n.Up().Report.GetWantedBytes() }
 
 func forRestore(n *fleet.Node) bool { return n.Up().Report.GetWantsStore() && !tasksOnly(n) }
 
