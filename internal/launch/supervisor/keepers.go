@@ -144,7 +144,7 @@ func wantsKeepers(s *supervisor) bool {
 // awaitKeepers reports whether it is too early to give them the job, or to do without them. One that has ended for good
 // drains here for as long as it can, since only that can end in success.
 func awaitKeepers(s *supervisor) bool {
-	if !goesToKeepers(s) && !s.stop.due(s.Now, 0) {
+	if !goesToKeepers(s) && !s.stop.due(s.Now, 0) || drainsBacklog(s) {
 		urgeDrain(s)
 		return true
 	}
