@@ -153,7 +153,7 @@ func (c *court) followPace(run *pb.RunStatus, progress bool, left, relaunch time
 		c.Examined(c.seen.Now, c.exams())
 		c.vigil.hear(c.layout.slots, c.exams())
 	}
-	if progress {
+	if progress && run.GetLastId() != 0 { // or else a save of the last launch has ended late
 		c.GotOn(c.seen.Now)
 		c.vigil = vigil{}
 	}
