@@ -1529,6 +1529,7 @@ type RoundReport struct {
 	CorruptBundle   uint64                 `protobuf:"fixed64,4,opt,name=corrupt_bundle,json=corruptBundle,proto3" json:"corrupt_bundle,omitempty"` // with error: every source answered, and none had a good copy of one chunk
 	Tiers           *TierBytes             `protobuf:"bytes,5,opt,name=tiers,proto3" json:"tiers,omitempty"`
 	Arriving        int64                  `protobuf:"varint,870,opt,name=arriving,proto3" json:"arriving,omitempty"`                                     // from the store, of chunks that are not whole yet
+	Ahead           *TierBytes             `protobuf:"bytes,802,opt,name=ahead,proto3" json:"ahead,omitempty"`                                            // what the node had read ahead of these bundles, which tiers counts as memory
 	ErrorCode       int32                  `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`                    // a errcode.Code
 	UnreachedBundle uint64                 `protobuf:"fixed64,7,opt,name=unreached_bundle,json=unreachedBundle,proto3" json:"unreached_bundle,omitempty"` // with error: nothing of it came for the restore wait
 	Wish            *Wish                  `protobuf:"bytes,30,opt,name=wish,proto3" json:"wish,omitempty"`                                               // set once a rank here asks for other blocks than it saved
@@ -1614,6 +1615,13 @@ func (x *RoundReport) GetArriving() int64 {
 		return x.Arriving
 	}
 	return 0
+}
+
+func (x *RoundReport) GetAhead() *TierBytes {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
 }
 
 func (x *RoundReport) GetErrorCode() int32 {
@@ -3469,14 +3477,15 @@ const file_node_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06MEMORY\x10\x01\x12\b\n" +
-	"\x04DISK\x10\x02\"\x96\x04\n" +
+	"\x04DISK\x10\x02\"\xbf\x04\n" +
 	"\vRoundReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\rR\brestored\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12%\n" +
 	"\x0ecorrupt_bundle\x18\x04 \x01(\x06R\rcorruptBundle\x12&\n" +
 	"\x05tiers\x18\x05 \x01(\v2\x10.kedge.TierBytesR\x05tiers\x12\x1b\n" +
-	"\barriving\x18\xe6\x06 \x01(\x03R\barriving\x12\x1d\n" +
+	"\barriving\x18\xe6\x06 \x01(\x03R\barriving\x12'\n" +
+	"\x05ahead\x18\xa2\x06 \x01(\v2\x10.kedge.TierBytesR\x05ahead\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x06 \x01(\x05R\terrorCode\x12)\n" +
 	"\x10unreached_bundle\x18\a \x01(\x06R\x0funreachedBundle\x12\x1f\n" +
@@ -3766,39 +3775,40 @@ var file_node_proto_depIdxs = []int32{
 	38, // 24: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
 	1,  // 25: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
 	16, // 26: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	39, // 27: kedge.RoundReport.wish:type_name -> kedge.Wish
-	31, // 28: kedge.RoundReport.loaded:type_name -> kedge.RoundReport.LoadedEntry
-	40, // 29: kedge.Holding.versions:type_name -> kedge.Versions
-	20, // 30: kedge.Usage.workplace:type_name -> kedge.Workplace
-	0,  // 31: kedge.Workplace.seating:type_name -> kedge.Seating
-	24, // 32: kedge.Orders.runs:type_name -> kedge.RunOrders
-	23, // 33: kedge.Orders.partners:type_name -> kedge.Peer
-	23, // 34: kedge.Orders.home:type_name -> kedge.Peer
-	29, // 35: kedge.Orders.tasks:type_name -> kedge.Task
-	41, // 36: kedge.Orders.memos:type_name -> kedge.MemoOrders
-	42, // 37: kedge.Orders.memo_fetches:type_name -> kedge.MemoFetch
-	23, // 38: kedge.Orders.neighbors:type_name -> kedge.Peer
-	22, // 39: kedge.Orders.cached:type_name -> kedge.CachedCall
-	23, // 40: kedge.Orders.sounded:type_name -> kedge.Peer
-	4,  // 41: kedge.Peer.disk_site:type_name -> kedge.DiskSite
-	25, // 42: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	26, // 43: kedge.RunOrders.choices:type_name -> kedge.Choice
-	14, // 44: kedge.Outcome.skip:type_name -> kedge.Skip
-	28, // 45: kedge.Choice.sources:type_name -> kedge.Source
-	27, // 46: kedge.Choice.route:type_name -> kedge.Route
-	38, // 47: kedge.Route.atlas:type_name -> kedge.Atlas
-	28, // 48: kedge.Route.sources:type_name -> kedge.Source
-	37, // 49: kedge.Source.bundle:type_name -> kedge.Bundle
-	23, // 50: kedge.Source.holders:type_name -> kedge.Peer
-	23, // 51: kedge.Source.cachers:type_name -> kedge.Peer
-	2,  // 52: kedge.Task.kind:type_name -> kedge.Task.Kind
-	28, // 53: kedge.Task.source:type_name -> kedge.Source
-	36, // 54: kedge.Task.ranks:type_name -> kedge.Span
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	16, // 27: kedge.RoundReport.ahead:type_name -> kedge.TierBytes
+	39, // 28: kedge.RoundReport.wish:type_name -> kedge.Wish
+	31, // 29: kedge.RoundReport.loaded:type_name -> kedge.RoundReport.LoadedEntry
+	40, // 30: kedge.Holding.versions:type_name -> kedge.Versions
+	20, // 31: kedge.Usage.workplace:type_name -> kedge.Workplace
+	0,  // 32: kedge.Workplace.seating:type_name -> kedge.Seating
+	24, // 33: kedge.Orders.runs:type_name -> kedge.RunOrders
+	23, // 34: kedge.Orders.partners:type_name -> kedge.Peer
+	23, // 35: kedge.Orders.home:type_name -> kedge.Peer
+	29, // 36: kedge.Orders.tasks:type_name -> kedge.Task
+	41, // 37: kedge.Orders.memos:type_name -> kedge.MemoOrders
+	42, // 38: kedge.Orders.memo_fetches:type_name -> kedge.MemoFetch
+	23, // 39: kedge.Orders.neighbors:type_name -> kedge.Peer
+	22, // 40: kedge.Orders.cached:type_name -> kedge.CachedCall
+	23, // 41: kedge.Orders.sounded:type_name -> kedge.Peer
+	4,  // 42: kedge.Peer.disk_site:type_name -> kedge.DiskSite
+	25, // 43: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	26, // 44: kedge.RunOrders.choices:type_name -> kedge.Choice
+	14, // 45: kedge.Outcome.skip:type_name -> kedge.Skip
+	28, // 46: kedge.Choice.sources:type_name -> kedge.Source
+	27, // 47: kedge.Choice.route:type_name -> kedge.Route
+	38, // 48: kedge.Route.atlas:type_name -> kedge.Atlas
+	28, // 49: kedge.Route.sources:type_name -> kedge.Source
+	37, // 50: kedge.Source.bundle:type_name -> kedge.Bundle
+	23, // 51: kedge.Source.holders:type_name -> kedge.Peer
+	23, // 52: kedge.Source.cachers:type_name -> kedge.Peer
+	2,  // 53: kedge.Task.kind:type_name -> kedge.Task.Kind
+	28, // 54: kedge.Task.source:type_name -> kedge.Source
+	36, // 55: kedge.Task.ranks:type_name -> kedge.Span
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }

@@ -78,3 +78,16 @@ func TestANodeWhoseRanksMoveReadsAheadOnceTheyHaveLeft(t *testing.T) {
 	require.Empty(t, c.until(t, "the end of the task", func(r *pb.Report) bool { return r.Tasks[0].Done }).Tasks[0].Error)
 	assert.EqualValues(t, shardBytes, s.mustRestore(c).Memory)
 }
+
+func TestWhatWasReadAheadCountsForWhereItCameFrom(t *testing.T) {
+	t.Parallel()
+	s := newSaved(t)
+	s.source.Holders = nil
+	c := s.start("c")
+	require.Empty(t, s.readAhead(c).Error)
+	_, report, err := c.restore(t, s.source)
+	require.NoError(t, err)
+	origins := &pb.TierBytes{}
+	origins.AddOrigins(report)
+	assert.Equal(t, []int64{0, shardBytes}, []int64{origins.Memory, origins.Store})
+}

@@ -27,6 +27,7 @@ func (r *Reader) ReadAhead(ctx context.Context, wanted []*pb.Span) error {
 	src.Lock()
 	r.known = src.Known(r.Bundle)
 	src.ahead[string(r.Bundle.Root)], src.guessing[r] = r.known, cancel
+	src.readAhead[r.tiers] = r.Bundle.Id
 	vacated := func() bool { return !src.held.HasRanksBesides(wanted) }
 	occupied := !vacated()
 	src.Unlock()
@@ -130,4 +131,18 @@ func (src *Sources) Known(b *pb.Bundle) *Known {
 }
 
 // EndReadAhead says that the ranks are past their restore. The caller holds the board's lock.
-func (src *Sources) EndReadAhead() { clear(src.ahead) }
+func (src *Sources) EndReadAhead() {
+	clear(src.ahead)
+	clear(src.readAhead)
+}
+
+// ReadAheadOf returns from where some bundles were read ahead. The caller holds the board's lock.
+func (src *Sources) ReadAheadOf(wanted func(bundle uint64) bool) *pb.TierBytes {
+	all := &pb.TierBytes{}
+	for t, bundle := range src.readAhead {
+		if wanted(bundle) {
+			all.Disk, all.Peer, all.Store = all.Disk+t.disk.Load(), all.Peer+t.peer.Load(), all.Store+t.store.Load()
+		}
+	}
+	return all
+}

@@ -41,10 +41,11 @@ type Sources struct {
 	places                 sync.Map // of holdings.Turns, by place
 
 	// The board's lock guards what follows.
-	wanting  map[*Reader]bool                    // the store
-	filling  map[tier.Key]bool                   // shards on their way into memory
-	ahead    map[string]*Known                   // of the bundles that were read ahead, by root
-	guessing map[*Reader]context.CancelCauseFunc // those that read ahead now
+	wanting   map[*Reader]bool                    // the store
+	filling   map[tier.Key]bool                   // shards on their way into memory
+	ahead     map[string]*Known                   // of the bundles that were read ahead, by root
+	readAhead map[*Tally]uint64                   // of each such read, and its bundle
+	guessing  map[*Reader]context.CancelCauseFunc // those that read ahead now
 }
 
 // New returns the sources of the node that has held.
@@ -52,7 +53,7 @@ func New(held *holdings.Set, shared store.Store, patience time.Duration) *Source
 	return &Sources{
 		Board: held.Board, Store: shared, Patience: patience, HedgeDelay: hedgeDelay, held: held,
 		prefetching: semaphore.NewWeighted(int64(PrefetchShards)), streaming: semaphore.NewWeighted(allStreams),
-		wanting: map[*Reader]bool{}, filling: map[tier.Key]bool{}, ahead: map[string]*Known{}, guessing: map[*Reader]context.CancelCauseFunc{},
+		wanting: map[*Reader]bool{}, filling: map[tier.Key]bool{}, ahead: map[string]*Known{}, readAhead: map[*Tally]uint64{}, guessing: map[*Reader]context.CancelCauseFunc{},
 	}
 }
 

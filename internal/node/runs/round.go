@@ -202,6 +202,9 @@ func (rd *round) source(rank uint32) *pb.Source {
 
 func (rd *round) report() *pb.RoundReport {
 	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Reread: rd.reread, Tiers: rd.tiers.Report(), Arriving: rd.tiers.Arriving(), Wish: rd.resharding.sent, Arrays: rd.arrays, Loaded: rd.loaded}
+	report.Ahead = rd.run.host.sources.ReadAheadOf(func(bundle uint64) bool {
+		return rd.known[bundle] != nil || slices.ContainsFunc(rd.choice.GetRoute().GetSources(), func(s *pb.Source) bool { return s.Bundle.Id == bundle })
+	})
 	for _, k := range rd.run.ranks {
 		if k.restore != nil && k.restore.round == rd && k.untold {
 			report.Untold++

@@ -146,10 +146,7 @@ func (rs *Restores) tallyRounds(run *pb.Run) map[uint64]*tally {
 			t.told, t.untold, t.wished = t.told+r.Told, t.untold+r.Untold, t.wished || r.Wish != nil
 			t.entered += ranks.Count(p.Ranks)
 			t.stale = t.stale || p.Number != 0 && p.Number != run.Number
-			t.tiers.Memory += r.Tiers.GetMemory()
-			t.tiers.Disk += r.Tiers.GetDisk()
-			t.tiers.Peer += r.Tiers.GetPeer()
-			t.tiers.Store += r.Tiers.GetStore()
+			t.tiers.AddOrigins(r)
 			t.arriving += r.Arriving
 			if r.NoRoom != "" {
 				t.cramped = append(t.cramped, cramped{p.Node, r.NoRoom})
