@@ -8,21 +8,22 @@
 
 ## The order
 
-These are emulated shares of the store's rate, as drain and cold restore, and medians of three seeds, or five in the first column. The last three columns have the new tuner and waiting streams, so the second shows what those gain by themselves.
+These are emulated shares of the store's rate, as drain and cold restore, and medians of five seeds, or three in the last column. The last three columns have the new tuner and waiting streams, so the second shows what those gain by themselves. Only the last has the tuner's two final changes.
 
 | | Before | Random order | Largest first | **Largest in time** |
 |---|---|---|---|---|
-| 1,024 of 12 to 550 MB, dealt evenly to 32 stripes | 91, 93 | 95, 99 | 99, 99 | 99, 99 |
+| 1,024 of 12 to 550 MB, dealt evenly to 32 stripes | 91, 93 | 96, 99 | 99, 99 | 99, 99 |
 | The same, beside saves that leave links too slow | 82, 94 | 83, 96 | 88, 99 | 88, 99 |
-| The same sizes, drawn at random, on one address | 91, 93 | 95, 96 | 97, 99 | 97, 99 |
+| The same sizes, drawn at random, on one address | 91, 93 | 94, 95 | 97, 99 | 97, 98 |
 | With a knee just above the need | 91, 97 | 95, 96 | 89, 97 | 96, 98 |
-| Drawn at random, on 32 stripes | 76, 72 | 77, 72 | 80, 72 | 79, 72 |
-| 2,048 of 40 GB, a third of them land, beside saves | 87, 98 | 92, 99 | 87, 91 | 92, 97 |
-| 2,048 of 10 to 30 GB, on slow links | 88, 93 | 93, 95 | 96, 97 | 95, 98 |
+| Drawn at random, on 32 stripes | 76, 72 | 74, 72 | 80, 72 | 80, 72 |
+| 2,048 of 40 GB, a third of them land, beside saves | 87, 98 | 93, 99 | 57, 94 | 95, 95 |
+| 2,048 of 10 to 30 GB, on slow links | 88, 93 | 92, 94 | 97, 99 | 95, 98 |
+| 2,048 of 1 to 3 MiB | 97, 93 | 97, 96 | 96, 90 | 97, 94 |
 
 **Largest first** is the textbook's answer, and is the commit "tasks: give out the store's slots in one place, the largest bundles first". It changes the mix of streams all the time. Small bundles wait for answers and sparse ones for their cores, so the end of the drain needs far more slots than its start, and the tuner follows late.
 
-**Largest in time** keeps the random order, and moves a bundle to the front once all that waits would last less than one and a half times its own time. With twice, the ocean's restore fell to 95%.
+**Largest in time** keeps the random order, and moves a bundle to the front once all that waits would last less than one and a half times its own time. The ocean's restore loses 3 points by it, probably since the bundles of land all fall due together, and hold slots while the store has little to do.
 
 Nodes of one size differ by their packed bytes, so the record now has those. A checkpoint of an earlier release goes by its raw sizes.
 
@@ -43,6 +44,8 @@ The restores of 83% had at most 18 transfers for 30 s. The emulation showed how 
 | It stays one rung above the fewest that fill the store, if that does no harm | It used to stay on a rung within 5% of the next, which is the whole allowance. |
 | A sample has whole heartbeats, and leaves out those just after a change | Bytes arrive at heartbeats, but time was counted at each step. A first sample of 8 s was an eighth too low. Samples now need 16 MiB a slot, and not 64, which took one server with a knee of 4 from 79% to 91%. |
 | A look that has cost much is repeated later, from the second time on | One server with a knee of 16 went from 88% to 90%. From the first time on, one bad moment cost a restore 10 points, so that is not done, and half of the gain is lost again. |
+| Short streams are not judged by their own times beside many long ones | The first sample came from the short ones, and the look after it from the flow, which flattered a rung past the knee. One real drain in three got only 88%, and so did the emulation at that size. With the next row, that became 97%. |
+| A look is cut short once it is 5% worse, and not 15% | A look past a stripe's knee costs 8%, and lasted a quarter of a short drain. |
 
 Leaps of two rungs were tried again, now that they can be taken back. They changed no case by more than a point.
 
@@ -52,6 +55,9 @@ These are shares of the store's rate on a quiet machine of 32 cores, with no dis
 
 | | Drain, % | Cold restore, % |
 |---|---|---|
-| 1,024 agents of 0.75 to 34 MB, 32 stripes of 10 MB/s with a knee of 4: 0.7.0 | 80.9 | 87.3 |
-| The same, now | 95.7 | 94.4 |
-| 2,048 agents of 2 MiB, 120 MB/s at 50 ms, now | 94.6, 96.7 | 95.7, 96.8 |
+| 1,024 agents of 0.75 to 34 MB, 32 stripes of 10 MB/s with a knee of 4: 0.7.0 | 80.9, 82.7, 80.9 | 87.3, 88.9, 89.0 |
+| In turns with it, before the tuner's last two changes | 95.7, 88.0, 94.5 | 94.4, 92.7, 93.3 |
+| Now, half an hour later | 95.5, 95.8, 96.1 | 96.0, 95.1, **92.9** |
+| 2,048 agents of 2 MiB, 120 MB/s at 50 ms: two tries of an earlier build, and one now | 94.6, 96.7, 93.4 | 95.7, 96.8, 97.8 |
+
+So the drain meets 95%, and the restore in two tries of three. Its bytes need only 40 s here, so each second of the launch or of a look costs 2.5 points. The slow try was not traced. 0.7.0 was not run again with 2,048 agents; [it had got](two-thousand-real-agents.md) 92 to 95% and 83 to 84%. The first starts took 3 to 5 s with 1,024 agents, and 6 to 7 s with 2,048.
