@@ -45,6 +45,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 |---|---|
 | [Compressing the drain](codec.md) | **Replaced**. New checkpoints use [codec-lanes](codec-lanes.md). This format is still read. |
 | [A faster encoder, in the same format](codec-speed.md) | **Replaced** by [codec-lanes](codec-lanes.md). |
+| [zstd in the pause](zstd-in-the-pause.md) | Stands |
 | [Vector code for the codec, in the same format](codec-vectors.md) | **Replaced** by [codec-lanes](codec-lanes.md). |
 | [Lanes: a format for AVX2](codec-lanes.md) | Stands |
 | [Compressing a snapshot at once](compress-first.md) | **Partly.** Every snapshot is now compressed at once, in one pass: [tiles](tiles.md), [sealed-chunks](sealed-chunks.md). |
@@ -62,7 +63,8 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Repair first](repair-first.md) | Stands |
 | [Sending chunks: streams, chunk size and TLS](transfer.md) | **Partly.** Streams and the cipher have changed: [one-beat](one-beat.md), [wire](wire.md). |
 | [The processor time of a copy between nodes](wire.md) | Stands |
-| [When to give up on a partner](hedging.md) | **Partly.** A copy in memory now counts only on a diskless node. |
+| [When to give up on a partner](hedging.md) | **Partly.** A copy in memory now counts only on a diskless node, and a hedge goes on trial: [the-tail-of-a-save](the-tail-of-a-save.md). |
+| [The tail of a save](the-tail-of-a-save.md) | Stands |
 | [The store as the second domain](one-domain.md) | Stands |
 
 ## A node's memory and disk
@@ -95,7 +97,8 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [An idle cluster that a coupled job does not feel](quiet-cluster.md) | Stands |
 | [A hushed agent](a-hushed-agent.md) | Stands |
 | [A save on full nodes](a-save-on-full-nodes.md) | Stands |
-| [An even beat](an-even-beat.md) | Stands |
+| [An even beat](an-even-beat.md) | **Partly.** A save now keeps to [a march](a-march.md). |
+| [A march](a-march.md) | Stands |
 | [A drain that rests](a-drain-that-rests.md) | Stands |
 | [A drain to S3 on the longest beat](a-drain-to-s3-on-one-beat.md) | Stands |
 | [What a slow drain costs a full node](cheap-drain.md) | **Replaced**. The test store's own protocol went with [a-test-store-that-speaks-s3](a-test-store-that-speaks-s3.md). |
@@ -118,6 +121,8 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [Who needs new orders, typed store jobs, and pins apart from gaps](orders-and-jobs.md) | Stands |
 | [The leader's packages](the-leaders-packages.md) | Stands |
 | [8,192 nodes under a leader on one core](a-leader-on-one-core.md) | Stands |
+| [A budget for the leader's step](a-budget-for-a-step.md) | Stands |
+| [Every constant wait, at full size](constant-waits.md) | Stands |
 | [A large leader's memory, and its rounds](a-leaders-memory.md) | Stands |
 | [Summaries of old records](summaries.md) | Stands |
 
@@ -199,6 +204,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [A verdict from evidence](a-verdict-from-evidence.md) | Stands |
 | [One way out of `kedge run`](one-way-out.md) | Stands |
 | [One function decides how a run ends](one-ending.md) | Stands |
+| [What a guard decides](what-guards-decide.md) | Stands |
 | [The last drain and the deadline](the-last-drain.md) | Stands |
 | [The lead before a deadline](the-lead-before-a-deadline.md) | Stands |
 | [Settings name their command](settings.md) | Stands |
@@ -325,6 +331,8 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [The fault runner and the checker](faults.md) | Stands |
 | [Faults that never heal](lasting-faults.md) | Stands |
 | [Which fault scenarios the CI judges](faults-in-the-ci.md) | Stands |
+| [Campaigns of weeks, at full-size times](campaigns-of-weeks.md) | Stands |
+| [Random campaigns under a real Slurm](random-endings.md) | Stands |
 | [Checking the rules against loss](checking-the-rules-against-loss.md) | Stands |
 | [Checking arrays, rules and watched sets](checking-arrays-rules-and-sets.md) | Stands |
 | [Ensembles, chains and watched hand-overs in the history check](histories-of-launchers.md) | Stands |
@@ -380,6 +388,7 @@ A model judged each status from the entry's opening, the later entries, the manu
 | [2,048 real agents on one machine](two-thousand-real-agents.md) | Record |
 | [1,000 coupled nodes, with default settings](a-thousand-coupled-nodes.md) | Record |
 | [Where the time goes with 2,048 agents](where-the-time-goes.md) | Record |
+| [Where the time goes on 1,024 nodes](where-the-time-goes-on-1024-nodes.md) | Record |
 | [Runtime lost on 2 to 96 machines, and a model of it](runtime-lost-on-many-machines.md) | Record |
 | [Is the cost flat?](is-the-cost-flat.md) | Record. The plan has been refitted: [full-nodes-on-96-machines](full-nodes-on-96-machines.md). |
 | [Full nodes on 96 machines](full-nodes-on-96-machines.md) | Record |

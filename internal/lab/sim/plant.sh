@@ -171,7 +171,7 @@ plant keepers-await-a-resume control/coordinator/handover/donors.go 's/settled =
 plant keepers-unattended control/coordinator/handover/donors.go 's/settled = h.attended/settled = true/'
 plant unfit-keepers-accepted control/coordinator/handover/standby.go 's/= nil, b.trial.unfit, true/= nil, "", true/'
 plant keepers-claim-unasked control/epoch/role.go 's/, w.role == heir && w.Hello.Keeper:/:/' TestKeepersNeverClaimAJobThatTheyWereNotGiven
-plant halt-after-last-look control/coordinator/commands/halt.go 's/if d.requeuer != "" {/if false {/' TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes
+plant halt-after-last-look control/coordinator/commands/halt.go 's/case d.requeuer != "" && /case false \&\& /' TestAHaltAfterTheLastLookFailsUntilAnotherLauncherComes
 plant silence-taken-for-death control/epoch/role.go 's/ && (w.entry.Vacant || dead())//' TestASuccessorClaimsOnlyOnceTheOldVotersAreDead
 plant guest-claims-without-roster control/epoch/epoch.go 's/moved || w.entry == w.outline/moved/' TestAGuestClaimsOnlyAfterItsOwnReadOfTheRoster
 plant silent-keepers-forgotten control/epoch/role.go 's/ || w.role == stranger && claim.Keeping != nil//' TestAnyAgentTakesSilentKeepersAsDonors
