@@ -60,6 +60,7 @@ A repair does not march.
 
 As first built, a receiver took its beat from its own state. A model that tested it had a node of 500 MB send to one of 50, and with a call every 6 s, each save outlasted the interval.
 So each chunk now names the longest beat that its sender can bear, and calls that are under 10 s apart have no march. The runs below were made before that, with nodes of one size.
+Afterwards one more turn on 4 machines held them for 1.0 and 0.9 s, against 1.5 and 1.9 in 0.7.0. Its saves took 10.8 and 8.9 s, against 7.6 and 5.9.
 
 **It costs time to saved on a fast link.** A core moves about 6 MB at a beat, so 312 MB that pack to half take about 6 s, however quick the link is. With a failure every 3 hours, each second more loses 0.01%.
 The sockets take up to 14 MB of the kernel's memory for each core, where they took 7. The agent's scratch has the same bound, and comes nearer to it.
