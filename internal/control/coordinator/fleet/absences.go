@@ -55,10 +55,11 @@ func (f *Fleet) GiveUpNodes(command *pb.Command) {
 }
 
 // AwaitsNodes reports whether a node is down that has not been given up, or has yet to join.
-func (f *Fleet) AwaitsNodes() bool { return f.anyAbsentWith(expected) || f.awaitsNewcomers() }
-
-// awaitsNewcomers reports whether nodes may yet come that the roster has forgotten or never got, with their copies.
-func (f *Fleet) awaitsNewcomers() bool {
+func (f *Fleet) AwaitsNodes() bool {
+	if f.anyAbsentWith(expected) {
+		return true
+	}
+	// Nodes may yet come that the roster has forgotten or never got, with their copies.
 	// A backup's roster lacks the nodes that the job went on with, and a new allocation may be on a backup, unless it was handed the job.
 	unlogged := (f.cat.BeganShort || f.cat.NewAllocation && !f.cat.HasDonors()) && f.cat.Next.Job != "" && !f.cat.HasSaved
 	announced := (f.cat.Next.Unheard || unlogged) && f.withoutDonors() < int(f.term.Settings().Nodes)
