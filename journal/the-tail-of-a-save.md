@@ -37,6 +37,26 @@ These are single runs on a busy machine, so they are only leads. Each is the las
 The later start finds a slow partner later too, and one long save would delay the next. It was taken out.
 A full node keeps equal streams on each core, since its job waits for the core with the most work. So **large bundles do not go first on full nodes.**
 
+## Results
+0.7.0 and c7e9089b took three turns on a quiet 32-core AMD EPYC VM, with five cases side by side. A figure is the last three saves, in times the limit. Hedges are summed over the turns.
+
+| Case | 0.7.0 | Now | 0.7.0: hedges begun; the first partner won | Now: begun; partners called slow; those that won |
+|---|---|---|---|---|
+| Sound links | 1.40, 1.44, 1.36 | **1.24, 1.16, 1.23** | 47; 30 | 13; 9; 0 |
+| An uplink at a quarter | 1.05, 1.05, 1.06 | 1.06, 1.07, 1.07 | 75; 42 | 46; 17; 4 |
+| Two receivers at a tenth | 1.49, 1.56, 1.50 | **1.60, 1.52, 1.76** | 47; 28 | 25; 16; 0 |
+| A rack's links at 0.3, and a receiver at a tenth | 1.06, 1.05, 1.06 | 1.04, 1.06, 1.06 | 88; 51 | 60; 34; 2 |
+| All racks' links drawn anew from 0.4 to 1 | 1.23, 1.29, 1.17 | 1.14, 1.19, 1.21 | 107; 71 | 58; 32; 2 |
+
+Three more cases ran once on a busy machine. Two slow senders took 1.08 before and 1.06 now, short queues 1.25 and 1.16, and a rack's downlink at a tenth 1.73 and **1.95**.
+The whole benchmark took 335 to 458 s of processor time before, and 417 to 453 s now. [The run on 1,024 nodes](where-the-time-goes-on-1024-nodes.md) has real links.
+
+- **The aim of 1.25 is met, unless a receiver is slow.** The gain is on sound links, from the streams. A slow sender was near its limit already: its hedges cost far less than we had guessed.
+- **The aim that a slow partner costs no more is missed in these runs,** by 7% at the median. 0.7.0's sevenfold saves, which two runs on the busy machine showed, did not come here.
+  The cause was not traced. The first slow save is no worse, at 1.51 to 1.75 against 1.51 to 1.79, and the later ones are, when the slow partner is already passed over.
+  So we suspect the substitute: it is chosen with no regard to its load, and one more large copy makes a rack's downlink 1.34 times as full.
+- **The aim of a fifth in vain is met only for verdicts.** Of 108 partners that were called slow, 8 still won. But about half of the 202 hedges that began were in vain, against 61% of 364. A trial is the only evidence, so some must fail.
+
 ## What went wrong
 - **Fewer streams for small bundles,** so that all end together. Every bundle is then a candidate for the last, and a lone stream stands still at each loss. With the next mistake, there were twice as many hedges as in 0.7.0.
 - **Hedging at twice the usual time.** Under loss, equal streams differ by that much for a second or two. Such hedges won, and each put a further copy on a link that was full already. A hedge is also no longer credited with more than the usual pace.
