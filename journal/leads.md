@@ -137,3 +137,15 @@ Models saw these only by reading.
 - The overview confirms one checkpoint at a time, which may defeat the bound of 4,096 files.
 - With the mark `{time} `, a row such as `2. Oslo 4` may pass for a legend, and come twice.
 - Without `--output-flushed`, a watched pattern of monthly files may stop the saves once a month is finished.
+
+## After the work on speed
+
+- A simulated restore can find no memory for good beside an earlier allocation's copies. To see it, take `|| !ro.fleet.Pace().StandsBy()` out of `roles/voters.go` at e1bd7741, and run `TestLittleMemoryCostsOnlyTime` with seed 5. It is not traced.
+- The leader may bear a stalled agent for 100 s, but a rank gives up an untimed wait for its agent after 30 s. Read.
+- A drain that fails at its end may count as progress for ever, and a manifest that was only glanced at may not be read again after one failure. Both are from reading.
+- A relaunched import whose input had changed replaced its first checkpoint, with status 0. Seen once.
+- A save that spans a suspension may lengthen the lead before a deadline. Read.
+- A chain whose successors run the model may hold back the rule's checkpoints, as [keepers did](bugs/keepers-starve-the-months.md). Read.
+- Tiles that are protected in a random order still restore in quadratic time.
+- In one run of `shrunk-job-comes-back-whole.sh`, Slurm killed the new allocation's steps on a node that the last one had given back. A guard had stayed there, and now leaves, but that was not shown to be the cause.
+- `TestASickNodeHoldsOneCheckpointAtATime` failed once under the race detector, on a busy machine whose disk was nearly full.
