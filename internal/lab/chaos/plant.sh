@@ -86,7 +86,7 @@ plant lacking-rank-outvoted set-up "one set-up on all ranks" internal/control/co
 plant good-node-blamed bad-node "no blame for the program" internal/launch/blame/judge.go 's/if d.State, v.Nodes = state, append/if d.State, v.Nodes = min(state, pb.Blame_BLAMED), append/'
 plant sick-rack-kept grey-loss-5 "the job stayed" internal/launch/supervisor/sick.go 's/return n.Sick != "" }) {/return false }) {/'
 plant sick-rack-replaced-one-by-one grey-loss-5-large-rack "relaunches for the sickness" internal/launch/supervisor/sick.go 's/groups.i. = append(groups.i., name)/_ = i/'
-plant keepers-release-at-once keeper-job 16 internal/control/coordinator/leave/leave.go 's/if j.AtStake(k) && /if !j.fleet.Keepers.Only() \&\& j.AtStake(k) \&\& /'
+plant keepers-release-at-once keeper-job 16 "internal/control/coordinator/leave/leave.go internal/control/coordinator/keepers/gather.go" 's/if j.AtStake(k) && /if !j.fleet.Keepers.Only() \&\& j.AtStake(k) \&\& /; s/ke.fetch(n, it)/_ = it/' # or the keepers might win the race
 plant cache-unread third-power-cut "a restore that reads only" internal/node/restore/cache.go 's/if len(o.Refs) == 0 || /if true || /'
 plant keepers-hold-one-copy shrink "(1|await a drain:|await enough copies on the keepers:)" "internal/control/coordinator/leave/leave.go internal/control/coordinator/keepers/gather.go" 's/len(health.Short()) > 0/false/; s/!j.copies.RedundantWith(b, nil, false)/len(j.copies.OwnHolders(b)) == 0/; s/!cover.Suffices()/cover.Racks() == 0 \&\& !slices.ContainsFunc(ke.fetches(), func(t *tasks.Task) bool { return t.Node != n \&\& t.Bundle() == b })/'
 exit $missed
