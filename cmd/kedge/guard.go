@@ -29,6 +29,7 @@ func init() {
 	f.StringVar(&g.Store, "store", "", "likewise")
 	f.StringVar(&g.Ensemble, "ensemble", "", "likewise")
 	f.StringVar(&g.Notify, "notify", "", "likewise")
+	f.StringVar(&g.Holder, "holder", "", "the allocation that had the job as the run began")
 	f.Int64Var(&g.Halts, "halts", -1, "how many the store had seen as the run began")
 	f.Uint64Var(&g.Floor, "floor", 0, "the newest durable checkpoint then")
 	root.AddCommand(cmd)

@@ -29,6 +29,7 @@ type post struct {
 	state, reason   string
 	last            *pb.Status
 	strays, offered bool // as in pb.Notice
+	heeded          bool // the run has come to its own end after a halt, which therefore bars no later allocation
 	left            *pb.Left
 	written         chan struct{} // if set, is closed once the store has it
 }
@@ -79,6 +80,9 @@ func startPoster(ctx context.Context, location string, before *pb.Notice, sign f
 				Blames: *p.blames.Load(), Rhythm: p.rhythm.Load()}
 			if sign(n); n.Left == nil && facts.NewestDurable(due.last).GetId() < before.GetLeft().GetId() {
 				n.Left = before.Left
+			}
+			if due.heeded {
+				n.Allocation = ""
 			}
 			err := jobstate.PostWith(ctx, st, due.last, n)
 			p.refused.Store(err != nil && (!reach.IsOutage(err) || errcode.CodeOf(err) == errcode.NoRoom))
@@ -167,7 +171,7 @@ func (t *try) sign(n *pb.Notice) {
 	}
 }
 
-// lastHalted returns the allocation of the job's last `kedge run` if the user has halted that, and when it last wrote its notice.
+// lastHalted returns the allocation of the job's last `kedge run` if that was halted and did not come to its own end, and when it last wrote its notice.
 // What cannot be read shows no halt, and the start then waits for the store.
 func lastHalted(ctx context.Context, c *Config) (allocation string, since time.Time) {
 	n, _ := c.lastNotice(ctx, timing.StoreRead)
@@ -200,6 +204,7 @@ func (e *ender) lastPost(result Result, err error, last *pb.Status, s supervisor
 	v := ending.Decide(f)
 	// A job that was given back has not ended, so no successor may go by this word.
 	p := post{state: v.Notice, reason: e.explain(result, f, v), last: last, strays: s.LeavesStrays(), left: result.Left, offered: result.Place == ending.WithHolder}
+	p.heeded = (f.Halted || f.Cause == ending.Halt) && !e.hasTerm() // with SIGTERM, Slurm may be requeueing it
 	switch {
 	case err != nil && p.state == jobstate.GaveUp:
 		p.reason = err.Error()

@@ -10,4 +10,4 @@ Script: `test/privileged/slurm/slurm-restarts-halted-job.sh`. A model found it b
 
 **What is left.** If the leader cannot write to the store either, and ends before `kedge run` has heard from it, nothing that survives knows of the halt. A halt could refuse to succeed without the store, but an outage is a likely reason to halt.
 
-**Cost.** Two small reads at the start of a job that was requeued, or is part of a chain. `scontrol requeue` no longer resumes a halted job.
+**Cost.** Two small reads at the start of a job that was requeued, or is part of a chain. `scontrol requeue` resumes a halted job only [if its `kedge run` had come to its own end](script-halts-and-requeues.md).

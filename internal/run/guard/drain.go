@@ -21,7 +21,7 @@ import (
 // drain is for an allocation that is about to end. So does every member of an ensemble, and it drains them all.
 func (g Guard) drain(ctx context.Context) {
 	own, place := g.Store, g.Ensemble
-	if g.SameNodes || g.isInLobby(ctx) {
+	if g.SameNodes || g.isInLobby(ctx) || g.hasHeir(g.read(ctx).entry) {
 		return
 	}
 	var drains sync.WaitGroup

@@ -3,6 +3,7 @@
 package guard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,15 +36,17 @@ type Guard struct {
 	Ensemble  string // the place of the members that it drains too
 	Notify    string
 
-	// Halts and Floor are those of the store's log as the run began. Halts is negative if that could not be read.
-	Halts int64
-	Floor uint64
+	// Halts, Floor and Holder are those of the store's log as the run began. Halts is negative if that could not be read.
+	Halts  int64
+	Floor  uint64
+	Holder string
 }
 
 // Flags returns those of `kedge guard`.
 func (g Guard) Flags() []string {
 	return []string{fmt.Sprint("--job=", int(g.Job)), "--retried=" + strconv.FormatBool(g.Retried), "--same-nodes=" + strconv.FormatBool(g.SameNodes),
-		"--store=" + g.Store, "--ensemble=" + g.Ensemble, "--notify=" + g.Notify, fmt.Sprint("--halts=", g.Halts), fmt.Sprint("--floor=", g.Floor)}
+		"--store=" + g.Store, "--ensemble=" + g.Ensemble, "--notify=" + g.Notify, fmt.Sprint("--halts=", g.Halts), fmt.Sprint("--floor=", g.Floor),
+		"--holder=" + g.Holder}
 }
 
 // Run stands guard for the `kedge run` on the node first, until that sends its last beat or the allocation ends.
@@ -55,6 +58,7 @@ func (g Guard) Run(ctx context.Context, first string, beats io.Reader, signals <
 type record struct {
 	entry  *pb.Ledger
 	notice *pb.Notice
+	over   bool // this allocation has ended its chain
 }
 
 func (g Guard) read(ctx context.Context) (r record) {
@@ -62,18 +66,37 @@ func (g Guard) read(ctx context.Context) (r record) {
 		if r.entry, err = ledger.Read(ctx, st); err == nil {
 			r.notice, err = jobstate.Last(ctx, st)
 		}
+		if g.Job == ending.Chain {
+			s, _ := turns.Amend(ctx, st, slurm.Cluster(), func(*turns.State) error { return nil })
+			r.over = s.Phase == turns.Over && s.Holder.Allocation == slurm.AllocationName()
+		}
 		return err
 	})
 	return r
 }
 
+// hasHeir reports whether the job has gone on to an allocation that runs models. The one that had it before this run is none.
+func (g Guard) hasHeir(entry *pb.Ledger) bool {
+	own, holder := slurm.AllocationName(), entry.GetAllocation()
+	isLater := g.Halts >= 0 && holder != g.Holder || slices.Contains(entry.GetHandover().GetDonors(), own)
+	return holder != "" && holder != own && isLater && entry.GetKeeping() == nil
+}
+
 // settle reports whether the job has a use for a drain.
 func (g Guard) settle(ctx context.Context, loss slurm.Loss) (bool, error) {
-	if !loss.Idle && g.hasEnded(loss, g.read(ctx).notice) {
+	r := g.read(ctx)
+	if !loss.Idle && g.hasEnded(loss, r.notice) {
 		return false, nil
 	}
-	status := g.lastLook(ctx)
-	f := g.facts(loss, status, g.read(ctx).entry)
+	var status *pb.Status
+	if !g.hasHeir(r.entry) { // whose leader must go on taking halts
+		status = g.lastLook(ctx)
+		r = g.read(ctx)
+	}
+	f := g.facts(loss, status, r.entry)
+	if r.over {
+		f.Standing = ending.Cancelled
+	}
 	if f.Halted && g.Ensemble != "" { // the other members go on, and this one leaves as it starts
 		f.Halted = false
 		_ = reach.WithStore(ctx, g.Ensemble, waits.AskTimeout, g.haltMember) // the requeue cannot wait for it
@@ -96,9 +119,27 @@ func (g Guard) settle(ctx context.Context, loss slurm.Loss) (bool, error) {
 		f.Followed = g.isFollowed(ctx)
 		v = ending.Decide(f)
 	case ending.End:
-		g.endChain(ctx, f)
+		why, at := "the job has given up in ", time.Now()
+		if f.Halted { // the user may have submitted the next chain's job since
+			why, at = "the job was halted in ", time.UnixMilli(cmp.Or(status.GetHaltUnixMs(), at.UnixMilli()))
+		}
+		g.endChain(ctx, why+slurm.AllocationName(), at)
+	case ending.Follow:
+		heir := r.entry.GetAllocation()
+		g.note(ctx, func(s *turns.State) {
+			if s.Heir != heir {
+				s.End("the job has gone on outside the chain, in "+heir, time.Now())
+			}
+		})
 	}
 	if g.tell(ctx, v, loss); loss.Idle {
+		if v.Turn == ending.Pass || v.Turn == ending.Follow { // or a successor would take the cancel for a person's
+			g.note(ctx, func(s *turns.State) {
+				if s.Phase != turns.Over {
+					s.Phase = turns.Free
+				}
+			})
+		}
 		return true, slurm.Vacate(ctx)
 	}
 	return true, nil
@@ -118,12 +159,15 @@ func (g Guard) lastLook(ctx context.Context) *pb.Status {
 	return answer.GetStatus()
 }
 
-// facts is pure. The status and the entry may be nil.
+// facts asks nobody. The status and the entry may be nil.
 func (g Guard) facts(loss slurm.Loss, status *pb.Status, entry *pb.Ledger) ending.Facts {
 	f := ending.Facts{Job: g.Job, Outcome: ending.Stopped, Cause: ending.Nodes, Standing: ending.NodeFailed, Launched: true,
 		Advanced: entry.GetFloor() > g.Floor, Paused: loss.Paused}
 	if f.Halted = status.GetHaltUnixMs() != 0; g.Halts >= 0 {
 		f.Halted = int64(max(status.GetHalts(), entry.GetHalts())) > g.Halts
+	}
+	if g.hasHeir(entry) {
+		f.Place = ending.WithHeir
 	}
 	switch {
 	case loss.NodeGone && !g.Retried && !f.Job.Queues(): // as Slurm itself does without --no-kill
@@ -155,17 +199,18 @@ func (g Guard) isFollowed(ctx context.Context) bool {
 	return len(waiting) > 0
 }
 
-// endChain leaves alone a chain whose turn this allocation does not have.
-func (g Guard) endChain(ctx context.Context, f ending.Facts) {
-	own, why := slurm.AllocationName(), "the job has given up in "
-	if f.Halted {
-		why = "the job was halted in "
-	}
-	s := g.amend(ctx, func(s *turns.State) {
-		if s.Holder.Allocation == own {
-			s.End(why+own, time.Now())
+// note leaves alone a chain whose turn this allocation does not have.
+func (g Guard) note(ctx context.Context, change func(*turns.State)) turns.State {
+	return g.amend(ctx, func(s *turns.State) {
+		if s.Holder.Allocation == slurm.AllocationName() {
+			change(s)
 		}
 	})
+}
+
+func (g Guard) endChain(ctx context.Context, why string, at time.Time) {
+	own := slurm.AllocationName()
+	s := g.note(ctx, func(s *turns.State) { s.End(why, at) })
 	if s.Holder.Allocation != own || s.Ending == nil {
 		return
 	}

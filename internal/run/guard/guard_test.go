@@ -38,6 +38,9 @@ func TestWhatFollowsEachLoss(t *testing.T) {
 		"a halt with no count to compare": {Guard{Job: ending.Requeue, Halts: -1}, gone, &pb.Status{HaltUnixMs: 1}, nil, ending.ByPerson, false},
 		"silence at the time limit":       {Guard{Job: ending.Requeue}, late, nil, nil, ending.GoesOn, false},
 		"the same with no --requeue":      {Guard{}, late, nil, saved, ending.Told, false},
+		"a donor":                         {Guard{Job: ending.Requeue}, killed, nil, &pb.Ledger{Floor: 7, Allocation: "heir"}, ending.GoesOn, false},
+		"a donor to keepers":              {Guard{Job: ending.Requeue}, killed, nil, &pb.Ledger{Floor: 7, Allocation: "keepers", Keeping: &pb.Keeping{}}, ending.GoesOn, false},
+		"one that has yet to get the job": {Guard{Job: ending.Requeue, Holder: "last"}, killed, nil, &pb.Ledger{Floor: 7, Allocation: "last"}, ending.GoesOn, false},
 		"a kill":                          {Guard{Job: ending.Chain}, killed, nil, saved, ending.GoesOn, false},
 		"a kill with no --requeue":        {Guard{}, killed, nil, saved, ending.Told, false},
 		"a kill before any progress":      {Guard{Job: ending.Requeue, Floor: 7}, killed, nil, saved, ending.GoesOn, true},
@@ -45,7 +48,7 @@ func TestWhatFollowsEachLoss(t *testing.T) {
 	} {
 		v := ending.Decide(c.guard.facts(c.loss, c.status, c.entry))
 		require.Equal(t, c.fate, v.Fate, name)
-		require.Equal(t, c.fate == ending.GoesOn, v.Requeue, name)
+		require.Equal(t, c.fate == ending.GoesOn && c.entry.GetAllocation() != "heir", v.Requeue, name)
 		require.Equal(t, c.fate == ending.Told, v.Event == ending.EventGaveUp, name)
 		require.Equal(t, c.paused, v.Pause > 0, name)
 	}
