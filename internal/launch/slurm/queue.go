@@ -113,7 +113,10 @@ func JobOf(allocation string) string {
 }
 
 // Welcome lets queued jobs start at once, and on this job's nodes. It only saves time, so each is tried once.
-func (c *Chain) Welcome(ctx context.Context, ids []string) {
+func (c *Chain) Welcome(ctx context.Context, ids []string) { WelcomeTo(ctx, c.self.first.hosts, ids) }
+
+// WelcomeTo is Welcome for a guard, which names the job's nodes.
+func WelcomeTo(ctx context.Context, hosts, ids []string) {
 	ctx, cancel := context.WithTimeout(ctx, waits.SlurmEvery)
 	defer cancel()
 	for _, id := range ids {
@@ -123,7 +126,7 @@ func (c *Chain) Welcome(ctx context.Context, ids []string) {
 		if job.reason == "BeginTime" && job.startedAt > time.Now().Add(leastDeferral).Unix() { // any sooner is Slurm's own pause after a requeue
 			changes = append(changes, "StartTime=now")
 		}
-		if kept := without(job.excluded, c.self.first.hosts); len(kept) < len(job.excluded) {
+		if kept := without(job.excluded, hosts); len(kept) < len(job.excluded) {
 			changes = append(changes, "ExcNodeList="+topology.Fold(kept))
 		}
 		if job.state == "PENDING" && changes != nil {

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"time"
 
+	"halyard.example/kedge/internal/base/topology"
 	"halyard.example/kedge/internal/control/jobstate"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
@@ -116,6 +117,7 @@ func (g Guard) settle(ctx context.Context, loss slurm.Loss) (bool, error) {
 	}
 	switch v.Turn {
 	case ending.Pass:
+		g.passOn(ctx)
 		f.Followed = g.isFollowed(ctx)
 		v = ending.Decide(f)
 	case ending.End:
@@ -129,17 +131,12 @@ func (g Guard) settle(ctx context.Context, loss slurm.Loss) (bool, error) {
 		g.note(ctx, func(s *turns.State) {
 			if s.Heir != heir {
 				s.End("the job has gone on outside the chain, in "+heir, time.Now())
+			} else if s.Phase != turns.Over {
+				s.Phase = turns.Free
 			}
 		})
 	}
 	if g.tell(ctx, v, loss); loss.Idle {
-		if v.Turn == ending.Pass || v.Turn == ending.Follow { // or a successor would take the cancel for a person's
-			g.note(ctx, func(s *turns.State) {
-				if s.Phase != turns.Over {
-					s.Phase = turns.Free
-				}
-			})
-		}
 		return true, slurm.Vacate(ctx)
 	}
 	return true, nil
@@ -206,6 +203,19 @@ func (g Guard) note(ctx context.Context, change func(*turns.State)) turns.State 
 			change(s)
 		}
 	})
+}
+
+// passOn frees the turn. Or else a successor would take this job for alive while its guards drain, and their cancel for a person's.
+func (g Guard) passOn(ctx context.Context) {
+	s := g.note(ctx, func(s *turns.State) {
+		if s.Phase != turns.Over {
+			s.Phase = turns.Free
+		}
+	})
+	if s.Phase == turns.Free && s.Holder.Allocation == slurm.AllocationName() {
+		hosts, _ := topology.Expand(s.Holder.Nodes) // Kedge has folded them
+		slurm.WelcomeTo(ctx, hosts, s.Queued)
+	}
 }
 
 func (g Guard) endChain(ctx context.Context, why string, at time.Time) {
