@@ -84,6 +84,13 @@ func (c *chain) askForTurn(ctx context.Context) (way entrance, _ *Result, _ erro
 	for began := time.Now(); err == nil && c.own.Spurned && s.Phase == turns.Stopping && time.Since(began) < waits.JoinWait && rpc.Sleep(ctx, waits.RetryEvery); {
 		s, err = c.awaitTurns(ctx, decide)
 	}
+	// Slurm gives a job's nodes away one by one as it ends it. To go back for that would exclude them all.
+	isEnding := func() bool {
+		return verdict.Verb == turns.GoBack && s.Heir == "" && c.own.Shares(s.Holder) && !mayRun(ctx, s.Holder.Allocation)
+	}
+	for began := time.Now(); err == nil && isEnding() && time.Since(began) < waits.StillLimit && rpc.Sleep(ctx, waits.RetryEvery); {
+		s, err = c.awaitTurns(ctx, decide)
+	}
 	if r.isOutage(err) && ctx.Err() == nil {
 		return way, &Result{Outcome: Stopped, Cause: ending.Outage, Reason: "it is not known whose turn it is: " + err.Error()}, nil
 	} else if err != nil {

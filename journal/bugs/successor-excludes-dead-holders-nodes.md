@@ -6,8 +6,6 @@ Script: `test/privileged/slurm/successor-excludes-dead-holders-nodes.sh`. A mode
 
 **Cause.** A job that Slurm is still ending counts as alive, and the guards did not give up the turn.
 
-**Fix.** If they do not requeue the job, they free the turn and let the queued jobs have its nodes, as `kedge run` does.
-
-**What is left.** A successor that reads the chain's state before the guards have written it may still exclude those nodes.
+**Fix.** If they do not requeue the job, they free the turn and let the queued jobs have its nodes, as `kedge run` does. A successor that comes sooner, on nodes of a holder that Slurm is ending, asks again for up to a minute before it goes back.
 
 **Cost.** One write to the store, and a question to Slurm for each queued job.
