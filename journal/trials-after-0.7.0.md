@@ -41,3 +41,18 @@ Each had about 20 minutes, of which it could run programs for ten.
 The 36 fixes thus had 21 finds beside them, of which 16 were regressions. That is a higher rate for each fix than before. Three places gave most of them, and each guesses at something that it is not told: which of a watched job's files are results, whether a NetCDF file with no record is an empty list, and whether a slow manifest is lost. In the first, using what the user has already said with `--compare` mended four finds at once. The full CI found one more regression, in an upgrade from release 0.3.0.
 
 **What follows.** The fixes of these 21 finds have had no trial. The launcher's and the keepers' second fixes have had none either.
+
+## Trials of the work on speed, waits and endings
+
+Each had 10 to 45 minutes. Three of them shared most of that time with the CI, and could then run little.
+
+| Part | Finds | Regressions among them | Losses among them |
+|---|---|---|---|
+| Clients, outputs and watched programs | 9 | 5 | 2 |
+| How a run ends, and the agents' wind-up | 4 | 1 | 0 |
+| The store's slots, elections, hedges and the march, with one record | 1 | 1 | 0 |
+| Slurm's guards, and the release of donors and leavers | 8 | 6 | 0 |
+
+Three fixes were taken out again, since each had removed a refusal and let in something worse: a loss, or a right job that could not resume. All eight finds of the last trial were in guards and halts, where a process that knows less than `kedge run` must decide as it would.
+
+The fixes of these 22 finds have had no trial. Four more records were spoiled by a full disk, so only one has judged the new core against the promises.
