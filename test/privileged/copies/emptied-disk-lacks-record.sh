@@ -20,7 +20,7 @@ await op verify
 op list
 echo "n0 has $(find n0 -name '*.bundle' | wc -l) bundles and $(find n0 -name '*.record' | wc -l) records"
 stop n0 n1
-umount "$S/checkpoints"
+await umount "$S/checkpoints"
 agent n0 r0 B --nodes 2 --restore-wait 5s; agent n2 r2 B --nodes 2 --restore-wait 5s; up 2
 play third "n0 n2" || wrong "the job does not resume: $(cat third)"
 op list

@@ -14,7 +14,7 @@ mount --bind -o ro "$S/log" "$S/log" || no_setup "no mount"
 at_exit 'umount -l "$S/log"'
 control || ! op keep 2 --yes --timeout 8s || no_setup "the rule was stored"
 stop n0 n1 n2
-umount "$S/log"
+await umount "$S/log"
 for n in 0 1 2; do agent n$n r$n B --nodes 3 --restore-wait 5s; done; up 3
 op drain --wait --timeout 100s; echo "drain --wait gives $?"
 op list

@@ -15,7 +15,7 @@ at_exit 'umount -l "$S/log"'
 control || ! op reset --yes --timeout 5s || no_setup "the reset was stored"
 op_limit=15 op import start; echo "kedge import gives $?"
 stop n0 n1 n2
-umount "$S/log"
+await umount "$S/log"
 for n in 0 1 2; do agent n$n r$n B --nodes 3; done; up 3
 play third "n0 n1 n2" || no_setup "$(cat third)"
 op list

@@ -18,7 +18,7 @@ if ! control; then
 fi
 op list
 stop n0 n1 n2
-umount "$S/log"
+await umount "$S/log"
 for n in 0 1 2; do agent n$n rack$n B --nodes 3 --restore-wait 5s; done
 up 3
 op drain --wait --timeout 100s >drain.log 2>&1 || wrong "the drain exits with $?: $(tail -n 1 drain.log)"

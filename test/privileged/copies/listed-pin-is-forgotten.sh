@@ -16,7 +16,7 @@ op list
 shown=$(ask list "[c['pinned'] for c in j if c['id'] == $id] == [True]")
 op drain --wait --timeout 10s; drained=$?
 stop n0 n1 n2
-control || umount "$S"
+control || await umount "$S"
 [ "$shown" = True ] || right "the pin was not shown"
 for n in 0 1 2; do agent n$n r$n B --nodes 3; done; up 3
 play second "n0 n1 n2" 30 durable 40 durable || no_setup "$(cat second)"

@@ -14,9 +14,9 @@ at_exit 'umount -l "$S/log"'
 mount --bind -o ro "$S/log" "$S/log" || no_setup "no mount"
 op verify --timeout 20s; [ $? = 7 ] || right "verify gives no verdict that the store lacks"
 op list
-! control || { umount "$S/log"; await eval '[ "$(logged_as_lost)" = 10 ]'; }
+! control || { await umount "$S/log"; await eval '[ "$(logged_as_lost)" = 10 ]'; }
 stop "$leader"
-control || umount "$S/log"
+control || await umount "$S/log"
 node "$leader"; up 2
 op list; op status | head -n 3
 op drain --wait --timeout 30s; drained=$?

@@ -18,7 +18,7 @@ control || mount --bind -o ro "$S/checkpoints" "$S/checkpoints" || no_setup "no 
 op reset --yes --timeout 20s || right "the reset is not confirmed while its files are there"
 ! control || await emptied
 stop n0 n1
-control || umount "$S/checkpoints"
+control || await umount "$S/checkpoints"
 cp -a backup/. "$S"
 op recover || right "recover refuses"
 start m C
