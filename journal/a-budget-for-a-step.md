@@ -31,23 +31,23 @@ The changes were not timed apart. Each scenario below shows mainly one of them.
 
 ## Results
 
-These are the least and the most of three runs' longest steps, in turns on a quiet machine of 32 cores, six scenarios at a time. "Before" is the commit "journal: record how a node is judged by its host". "After" lacks the wait behind heavy work, which was built because of these figures. The last column has it, but is one run on a busy machine, and only a lead.
+These are the least and the most of three runs' longest steps, in turns on a quiet machine of 32 cores, six scenarios at a time. "Before" is the commit "journal: record how a node is judged by its host". "After" lacks the wait behind heavy work, which was built because of these figures. The last column has it, and is from three runs of a later sitting.
 
 | Longest step, ms | Before | After | With that wait |
 |---|---|---|---|
-| A shrink that is refused for want of room | 6,572-6,770 | **108-128** | |
-| A shrink with tight room | 4,493-4,995 | **143-171** | **143** |
-| A shrink with ample room | 279-376 | **132-190** | **130** |
-| 64 statuses at once | 1,194-1,657 | 27-33 | |
-| A hand-over, with 16,384 sessions | 354-404 | **207-237** | **172** |
-| 4,096 pins | 290-433 | **183-224** | **105** |
-| Keepers stand by | 262-361 | **101-112** | |
-| Set-up votes | 249-301 | 57-80 | |
-| A lost launcher | 171-267 | 42-60 | |
-| Saves and a restore | 174-227 | **125-142** | |
-| A new leader | 131-250 | **106-158** | |
+| A shrink that is refused for want of room | 6,572-6,770 | **108-128** | **123-141** |
+| A shrink with tight room | 4,493-4,995 | **143-171** | **137-155** |
+| A shrink with ample room | 279-376 | **132-190** | **116-173** |
+| 64 statuses at once | 1,194-1,657 | 27-33 | 30-35 |
+| A hand-over, with 16,384 sessions | 354-404 | **207-237** | **141-173** |
+| 4,096 pins | 290-433 | **183-224** | **153-158** |
+| Keepers stand by | 262-361 | **101-112** | **116-137** |
+| Set-up votes | 249-301 | 57-80 | 61-89 |
+| A lost launcher | 171-267 | 42-60 | 37-54 |
+| Saves and a restore | 174-227 | **125-142** | **127-157** |
+| A new leader | 131-250 | **106-158** | **113-118** |
 
-**The budget is missed,** by up to about twice, where it was missed 68 times over. What is left is single passes over every bundle, whose time goes in cache misses, at 2 to 8 us each. A commit takes 60 to 90 ms, the survey of two or three checkpoints' copies 25 to 55 ms, and the release of 8,192 donors 70 to 90 ms. To split those, the survey would have to keep its findings for each bundle, and a commit would have to be built as its reports come.
+**The budget is missed,** by up to three quarters, where it was missed 68 times over. The wait helps only the hand-over and the pins. What is left is single passes over every bundle, whose time goes in cache misses, at 2 to 8 us each. A commit takes 60 to 90 ms, the survey of two or three checkpoints' copies 25 to 55 ms, and the release of 8,192 donors 70 to 90 ms. To split those, the survey would have to keep its findings for each bundle, and a commit would have to be built as its reports come.
 
 The store log still repeats the roster in each entry, and a status still lists every node. Both are linear in the nodes, and neither grows with time.
 

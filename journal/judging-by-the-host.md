@@ -67,7 +67,12 @@ So the long wait was gone, but **the verdict came 2 s later** whenever 0.7.0 had
 
 So a lost leader costs what it did in 0.6.0 again. But a silent one should cost only 3 s more than a dead one, so the seats' turns were not the whole cause.
 
-A trace of Raft showed the rest. The benchmark's second fault comes before the first leader's seat is filled, and the nodes had been told to stand by that dead voter. So all 8,192 shook hands with the next just as it stood, its own messages waited 0.8 s, and two other seats split the vote. Voters that are down now come last. In one run on a busy machine, the next leader then stood after 2.8 s, and the job had saved after 6.0 s. That is only a lead.
+A trace of Raft showed the rest. The benchmark's second fault comes before the first leader's seat is filled, and the nodes had been told to stand by that dead voter. So all 8,192 shook hands with the next just as it stood, its own messages waited 0.8 s, and two other seats split the vote. Voters that are down now come last. These are three more runs in turns, with `--repeats 1`. No living node was called down.
+
+| Seconds | Release 0.6.0 | With that order |
+|---|---|---|
+| From the leader's death to saved | 3.47, 2.74, 3.55 | 2.29, 3.42, 3.74 |
+| From its silence to saved | 15.6, 13.4, 9.6 | 6.2, 6.1, 6.1 |
 
 With that order in clusters of every size, seed 5 of `TestLittleMemoryCostsOnlyTime` took another course, and ended with a restore that found no memory beside an earlier allocation's copies, for good. The order matters only where nodes stand by, so it is used only there. **That stall is not traced.**
 
