@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/base/topology"
@@ -78,9 +79,14 @@ func (g Guard) read(ctx context.Context) (r record) {
 
 // hasHeir reports whether the job has gone on to an allocation that runs models. The one that had it before this run is none.
 func (g Guard) hasHeir(entry *pb.Ledger) bool {
-	own, holder := slurm.AllocationName(), entry.GetAllocation()
-	isLater := g.Halts >= 0 && holder != g.Holder || slices.Contains(entry.GetHandover().GetDonors(), own)
-	return holder != "" && holder != own && isLater && entry.GetKeeping() == nil
+	holder := entry.GetAllocation()
+	isLater := g.Halts >= 0 && holder != g.Holder || slices.ContainsFunc(entry.GetHandover().GetDonors(), isOwn)
+	return holder != "" && !isOwn(holder) && isLater && entry.GetKeeping() == nil
+}
+
+// isOwn also knows the longer names that a member of an ensemble, or a run on a part of the nodes, gives this allocation.
+func isOwn(allocation string) bool {
+	return strings.HasPrefix(allocation+".", slurm.AllocationName()+".")
 }
 
 // settle reports whether the job has a use for a drain.

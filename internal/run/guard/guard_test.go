@@ -39,6 +39,7 @@ func TestWhatFollowsEachLoss(t *testing.T) {
 		"silence at the time limit":       {Guard{Job: ending.Requeue}, late, nil, nil, ending.GoesOn, false},
 		"the same with no --requeue":      {Guard{}, late, nil, saved, ending.Told, false},
 		"a donor":                         {Guard{Job: ending.Requeue}, killed, nil, &pb.Ledger{Floor: 7, Allocation: "heir"}, ending.GoesOn, false},
+		"a member":                        {Guard{Job: ending.Requeue}, killed, nil, &pb.Ledger{Floor: 7, Allocation: slurm.AllocationName() + ".1.0.member"}, ending.GoesOn, false},
 		"a donor to keepers":              {Guard{Job: ending.Requeue}, killed, nil, &pb.Ledger{Floor: 7, Allocation: "keepers", Keeping: &pb.Keeping{}}, ending.GoesOn, false},
 		"one that has yet to get the job": {Guard{Job: ending.Requeue, Holder: "last"}, killed, nil, &pb.Ledger{Floor: 7, Allocation: "last"}, ending.GoesOn, false},
 		"a kill":                          {Guard{Job: ending.Chain}, killed, nil, saved, ending.GoesOn, false},
