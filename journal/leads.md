@@ -149,3 +149,4 @@ Models saw these only by reading.
 - Tiles that are protected in a random order still restore in quadratic time.
 - In one run of `shrunk-job-comes-back-whole.sh`, Slurm killed the new allocation's steps on a node that the last one had given back. A guard had stayed there, and now leaves, but that was not shown to be the cause.
 - `TestASickNodeHoldsOneCheckpointAtATime` failed once under the race detector, on a busy machine whose disk was nearly full.
+- In one run of `unreachable-holder.sh` on a busy machine, `kedge status` had no address for a living node, just after a save. The set-up now waits for it. A new leader is the likely cause, but that is not traced.

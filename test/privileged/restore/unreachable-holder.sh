@@ -12,8 +12,10 @@ export STATE_MB=20
 cluster up --nodes 6 --racks 6 --restore-wait 4s -- --drain-rate 20KB/s # step 200's drain outlasts all of the tries
 KEDGE_RUN=one KEDGE_RANK=0 KEDGE_SIZE=1 timeout 110 $K local exec --dir $T -- $T/steps 100 durable noise 200 saved sleep1 || no_setup
 partner=$(cd $T; find node[1-5] -name '*.bundle' -size +19M | cut -d/ -f1 | sort -u); [ $(wc -w <<<$partner) = 1 ] || no_setup
-port=$(on kedge status --json | python3 -c "
-import json,sys; print(*[n['hello']['data_address'].split(':')[-1] for n in json.load(sys.stdin)['nodes'] if n['hello']['name'] == '$partner'])") || no_setup
+# A status has the address only once a leader has heard from that node.
+has_port() { port=$(on kedge status --json | python3 -c "
+import json,sys; print(*[n['hello']['data_address'].split(':')[-1] for n in json.load(sys.stdin)['nodes'] if n['hello']['name'] == '$partner'])") && [ -n "$port" ]; }
+await has_port
 nft "add table inet t; add chain inet t in { type filter hook input priority 0; }; add rule inet t in tcp dport $port drop" || no_setup
 $K local kill --dir $T node0 $([ -z "$CONTROL" ] || echo $partner) >/dev/null || no_setup
 elsewhere=$((${partner#node} % 5 + 1))
